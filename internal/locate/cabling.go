@@ -1,152 +1,57 @@
 package locate
 
 import (
-	"encoding/binary"
-	"hash/crc32"
-	"maps"
 	"slices"
-	"strings"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
-// Evidence is judged on the topology of its time. A Locator has only the present one, so it takes older evidence
-// only where the loads since have changed nothing. The rest blames no link, and contradicts nothing.
-
-// Cabling says since when each part of the topology has been as it is.
-type Cabling map[uint64]Part // by PartOf
-
-// A Part is the cables between two devices, or the owner of an address. A switch is one with itself, which changes when it loses a neighbour.
-type Part struct {
-	Digest uint32
-	Trunk  bool        // it joins two switches
-	Since  api.Instant // 0 if no load has changed it
+// ages is a Cabling by the fabric's numbers.
+type ages struct {
+	loaded                api.Instant // the latest of all
+	links, switches, ends []api.Instant
 }
 
-// A savedPart is the stored form of a Part.
-type savedPart struct {
-	Key uint64
-	Part
-}
-
-// Encode returns the stored form.
-func (c Cabling) Encode() (data []byte) {
-	for _, key := range slices.Sorted(maps.Keys(c)) {
-		data, _ = binary.Append(data, binary.BigEndian, savedPart{key, c[key]}) // its size is fixed
+// Recable tells a new Locator, before any evidence, what loads have changed.
+func (l *Locator) Recable(c seam.Cabling) {
+	f, a := l.fabric, &l.ages
+	if f == nil {
+		return
 	}
-	return data
-}
-
-// DecodeCabling reads the stored form.
-func DecodeCabling(data []byte) Cabling {
-	c := Cabling{}
-	for {
-		var p savedPart
-		n, err := binary.Decode(data, binary.BigEndian, &p)
-		if err != nil {
-			return c
-		}
-		c[p.Key], data = p.Part, data[n:]
+	*a = ages{}
+	for _, p := range c {
+		a.loaded = max(a.loaded, p.Since)
+	}
+	for _, link := range f.Links {
+		a.links = append(a.links, c[seam.PartOf(f.Devices[link.From].Name, f.Devices[link.To].Name)].Since)
+	}
+	for _, d := range f.Devices {
+		a.switches = append(a.switches, c[seam.PartOf(d.Name, d.Name)].Since)
+	}
+	for _, e := range f.Ends {
+		a.ends = append(a.ends, c[seam.PartOf(e.Addr.String(), f.Devices[e.Host].Name)].Since)
 	}
 }
 
-func digest(name string) uint32 { return crc32.ChecksumIEEE([]byte(strings.ToLower(name))) }
-
-// PartOf returns the key of the cables between two devices, or of an address with its owner.
-func PartOf(a, b string) uint64 { return partBetween(digest(a), digest(b)) }
-
-func partBetween(a, b uint32) uint64 { return uint64(min(a, b))<<32 | uint64(max(a, b)) }
-
-// After returns the cabling once t is in use, from now on, and whether that differs. The first topology is taken to have always held.
-func (c Cabling) After(t *topology.Topology, now api.Instant) (Cabling, bool) {
-	if t == nil || Flat(t) {
-		return c, false
+// recabled reports whether a load has changed a route since the given time: it may cross a cable that came later, or have left by one that is gone.
+func (l *Locator) recabled(r route.Route, at api.Instant) (changed bool) {
+	a := &l.ages
+	if a.loaded == 0 || at >= a.loaded {
+		return false
 	}
-	parts := partsOf(t)
-	if len(c) == 0 {
-		return parts, true
-	}
-	for key, is := range parts {
-		if was, ok := c[key]; ok && was.Digest == is.Digest {
-			is.Since = was.Since
-		} else {
-			is.Since = now
-		}
-		parts[key] = is
-	}
-	for key, was := range c {
-		if _, kept := parts[key]; kept || !was.Trunk {
-			continue
-		}
-		for _, end := range [...]uint32{uint32(key >> 32), uint32(key)} {
-			if own := partBetween(end, end); parts[own].Digest != 0 {
-				parts[own] = Part{Digest: parts[own].Digest, Since: now}
-			}
-		}
-	}
-	return parts, !maps.Equal(parts, c)
+	l.fabric.Each(r, func(id topology.LinkID, _ float32) { changed = changed || at < a.links[id] })
+	// Without an answer that rules out any link, a way that has become the only one looks certain.
+	unnarrowed := len(r.Way.Links) == len(r.Prior.Links)
+	return changed || at < max(a.ends[r.Src], a.ends[r.Dst]) || slices.ContainsFunc(r.Way.Links, func(c route.Crossing) bool {
+		link := &l.fabric.Links[c.Link]
+		return (c.P < route.Certain || unnarrowed) && at < max(a.switches[link.From], a.switches[link.To])
+	})
 }
 
-// Renamed returns the cabling of one topology under the names that a later one gives its devices.
-// A new name moves no cable, so earlier evidence still holds.
-func (c Cabling) Renamed(from, to *topology.Topology) Cabling {
-	if Flat(from) || Flat(to) {
-		return c
-	}
-	if _, differs := c.After(from, 0); differs {
-		return c
-	}
-	name := func(d topology.DeviceID) string { return to.NameOf(from.StableDevice(d), from.Devices[d].Name) }
-	renamed := partsNamed(from, name)
-	carry := func(was, is uint64) {
-		part := renamed[is]
-		part.Since = max(part.Since, c[was].Since)
-		renamed[is] = part
-	}
-	for id, d := range from.Devices {
-		is := name(topology.DeviceID(id))
-		if !d.Host {
-			carry(PartOf(d.Name, d.Name), PartOf(is, is))
-		}
-		for _, a := range d.Addrs {
-			carry(PartOf(a.String(), d.Name), PartOf(a.String(), is))
-		}
-	}
-	for _, l := range from.Links {
-		carry(PartOf(from.Devices[l.From].Name, from.Devices[l.To].Name), PartOf(name(l.From), name(l.To)))
-	}
-	return renamed
-}
-
-func partsOf(t *topology.Topology) Cabling {
-	return partsNamed(t, func(d topology.DeviceID) string { return t.Devices[d].Name })
-}
-
-func partsNamed(t *topology.Topology, name func(topology.DeviceID) string) Cabling {
-	parts := Cabling{}
-	for id, d := range t.Devices {
-		own := name(topology.DeviceID(id))
-		if !d.Host {
-			parts[PartOf(own, own)] = Part{Digest: 1}
-		}
-		for _, a := range d.Addrs {
-			parts[PartOf(a.String(), own)] = Part{Digest: 1}
-		}
-	}
-	for id, l := range t.Links {
-		link := api.Link{FromDevice: name(l.From), FromPort: l.FromPort, ToDevice: name(l.To), ToPort: l.ToPort}
-		key := PartOf(link.FromDevice, link.ToDevice)
-		parts[key] = Part{Digest: parts[key].Digest + digest(link.String()), Trunk: !t.HostLink(topology.LinkID(id))}
-	}
-	return parts
-}
-
-// FlatSwitch stands for the whole unknown network in a fleet without a topology.
-const FlatSwitch = "fabric"
-
-// Flat reports whether t is only a list of hosts around FlatSwitch. One rack on a real layer-2 switch is not.
-func Flat(t *topology.Topology) bool {
-	switches := slices.DeleteFunc(slices.Clone(t.Devices), func(d topology.Device) bool { return d.Host })
-	return len(switches) == 1 && switches[0].Name == FlatSwitch && len(switches[0].Addrs) == 0
+// superseded reports whether a trace of the given time is about a topology that is no longer in use.
+func (l *Locator) superseded(t route.Trace, at api.Instant) bool {
+	return l.ages.loaded != 0 && at < l.ages.loaded && (t.Conflict != nil || t.Stranger.IsValid()) || l.recabled(t.Route, at)
 }

@@ -7,8 +7,7 @@ import (
 	"dropsight/internal/locate/interval"
 )
 
-// A burst is the trains that lost scattered probes at one moment. They met one queue, so they are one piece of
-// evidence.
+// A burst is the trains that lost scattered probes at one moment. They met one queue, so they are one piece of evidence.
 type burst struct {
 	at         api.Instant
 	lost, sent int
@@ -24,11 +23,8 @@ func burstsOf(marks []mark) (bursts []burst) {
 			bursts = append(bursts, burst{at: m.at})
 		}
 		b := &bursts[len(bursts)-1]
-		b.lost, b.sent = b.lost+m.lost, b.sent+m.sent
-		if m.room {
-			b.room++
-		} else {
-			b.room--
+		if b.lost, b.sent, b.room = b.lost+m.lost, b.sent+m.sent, b.room-1; m.room {
+			b.room += 2
 		}
 	}
 	return bursts
@@ -39,9 +35,8 @@ func (b burst) angle() (angle, sigma float64) {
 	return math.Asin(math.Sqrt(float64(b.lost) / float64(b.sent))), 0.5 / math.Sqrt(float64(b.sent))
 }
 
-// burstsBegan returns when a silent fault began to give some of a port's bursts, or 0. A few bursts are enough, where
-// their waits alone are not: a fault's all lose one share, mostly while the queue has room, and a queue's share keeps
-// changing. It is a cumulative sum test for each share.
+// burstsBegan returns when a silent fault began to give some of a port's bursts, or 0. A few bursts are enough, where their waits alone are not:
+// a fault's all lose one share, mostly while the queue has room, and a queue's share keeps changing. It is a cumulative sum test for each share.
 func burstsBegan(marks []mark) api.Instant {
 	const (
 		shares  = 75
@@ -77,14 +72,12 @@ func burstsBegan(marks []mark) api.Instant {
 				if b.at.Sub(t.raised) < spell {
 					continue
 				}
-				t.raised, t.agree = b.at, t.agree+1
-				if b.room > 0 {
+				if t.raised, t.agree = b.at, t.agree+1; b.room > 0 {
 					t.room++
 				}
 			}
 			// A steady overload keeps one share too, but leaves no room.
-			t.odds = min(t.odds*ratio, silentOdds)
-			if t.odds >= min(oddsPerBurst*float64(n+1), silentOdds) && 3*t.room >= t.agree {
+			if t.odds = min(t.odds*ratio, silentOdds); t.odds >= min(oddsPerBurst*float64(n+1), silentOdds) && 3*t.room >= t.agree {
 				return t.began
 			}
 		}

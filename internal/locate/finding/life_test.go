@@ -1,283 +1,145 @@
-package finding_test
+package finding
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate/row"
-	"dropsight/internal/locate/row/rowtest"
-	"dropsight/internal/locate/watch"
-	"dropsight/internal/topology"
+	"dropsight/internal/locate/infer"
+	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/publish"
+	"dropsight/internal/locate/route"
+	"dropsight/internal/locate/survey"
 )
 
-const pagesAndCloses = "open warning harm, open critical loss, closed critical loss"
-
-func firstHit(hits []*row.Hit) *row.Hit {
-	return slices.MinFunc(hits, func(a, b *row.Hit) int { return cmp.Compare(a.At, b.At) })
+func TestCongestionWaitsInCaseItIsTheStartOfASilentFault(t *testing.T) {
+	d := newDesk(t)
+	f := d.finding(d.place(uplink), d.hits(overUplink, 20, 30, 0))
+	if !d.ripe(f, at(1)) {
+		t.Error("a named link waits")
+	}
+	if f.congested = true; d.ripe(f, at(1)) || !d.ripe(f, at(3)) {
+		t.Error("congestion must wait, and not for long")
+	}
 }
 
-func TestAFaultIsOneFindingWithItsCountsRateAndOnset(t *testing.T) {
-	r := newRig(t)
-	r.drop(3e-4, 12*second, 16*second)
-	r.run(30 * second)
-	f := r.only(pagesAndCloses)
-	if *f.Link != r.top.API(r.uplink()) || f.Hits != len(r.reported) || f.Ending != api.UnderTraffic {
-		t.Errorf("%v has %d of %d hits, and ended %q", f.Link, f.Hits, len(r.reported), f.Ending)
+func TestABlackHoleStaysOpenUntilUnansweredVisitsCouldHaveBeenReported(t *testing.T) {
+	d := newDesk(t)
+	f := d.finding(d.place(uplink), d.hits(overUplink, 20, 128, 0))
+	gaps := f.quietToClose()
+	if f.hits[len(f.hits)-1].Unanswered = true; f.quietToClose() < gaps+api.UnansweredAfter {
+		t.Errorf("it closes after %v, and after %v on receivers' evidence", f.quietToClose(), gaps)
 	}
-	if f.LossRateLow > 3e-4 || f.LossRateHigh < 3e-4 || f.LossRateHigh > 3*f.LossRateLow {
-		t.Errorf("its rate is from %g to %g", f.LossRateLow, f.LossRateHigh)
-	}
-	w, on := f.Witnesses[len(f.Witnesses)-1], wall(rowtest.Start.Add(12*second))
-	if !w.FirstLoss.Equal(firstHit(r.reported).Wall) || w.OnsetEarliest.After(on) || on.Sub(w.OnsetEarliest) > second {
-		t.Errorf("it began at %v, but a witness says %+v", on, w)
-	}
-	for _, h := range r.reported {
-		if !f.HarmedHosts.HasAny(h.Tuple.Src) || !f.HarmedHosts.HasAny(h.Tuple.Dst) {
-			t.Fatalf("it lacks a host of %v", h.Tuple)
+}
+
+func TestWhenARateOnFewerHitsReplacesAFindingsOwn(t *testing.T) {
+	for name, c := range map[string]struct {
+		rate, seconds float64
+		replaces      bool
+	}{"a part of the fault": {4e-4, 5, false}, "a minute later": {4e-4, 70, true}, "far worse": {1e-2, 5, true}} {
+		d := newDesk(t)
+		hits := d.hits(overUplink, 100, 1, 0)
+		f := d.finding(d.place(uplink), hits)
+		f.critical, f.estimate = true, estimate{perProbe: 3e-4, low: 2e-4, high: 5e-4, n: 100, at: at(2)}
+		e := estimate{perProbe: c.rate, low: c.rate / 2, high: 2 * c.rate, n: 10, at: at(c.seconds)}
+		if d.update(f, &infer.Verdict{}, e, hits[:10]); (f.perProbe == c.rate) != c.replaces {
+			t.Errorf("%s: the rate is %g", name, f.perProbe)
 		}
 	}
 }
 
-func TestItsFiveTuplesIsolateTheLink(t *testing.T) {
-	r := newRig(t)
-	r.drop(1e-3, second, 3*second)
-	r.run(8 * second)
-	f, crossed := r.only(""), map[topology.LinkID]int{}
-	for _, own := range r.fleet.Rows {
-		for _, l := range own.Path.Certain {
-			if slices.Contains(f.Tuples, own.Tuple) {
-				crossed[l]++
-			} else if slices.Contains(f.CleanTuples, own.Tuple) {
-				crossed[l] -= 100
-			}
-		}
-	}
-	for l, n := range crossed {
-		if isolated := n == len(f.Tuples); isolated != (l == r.uplink()) || len(f.Tuples) == 0 {
-			t.Errorf("%d of %d five-tuples cross %v", n, len(f.Tuples), r.top.API(l))
-		}
-	}
-	if len(f.Paths) == 0 || !slices.Contains(f.Paths[0].Devices, f.Link.ToDevice) {
-		t.Errorf("its paths are %v", f.Paths)
-	}
-}
-
-func TestATrickleOnlyWarns(t *testing.T) {
-	r := newRig(t)
-	r.drop(5e-5, 12*second, 0)
-	r.run(120 * second)
-	r.only("open warning loss")
-}
-
-func TestATrickleThatGetsWorsePagesWithTheTimeOfTheRise(t *testing.T) {
-	r := newRig(t)
-	r.drop(4e-5, 0, 0)
-	r.drop(3e-4, 60*second, 62*second)
-	r.run(70 * second)
-	f := r.only("open warning loss, open critical loss")
-	if off := f.Witnesses[0].FirstLoss.Sub(wall(rowtest.Start.Add(60 * second))); off.Abs() > second/2 {
-		t.Errorf("its first loss is %v from the rise", off)
-	}
-}
-
-func TestHarmThatReturnsIsASecondSpell(t *testing.T) {
-	r := newRig(t)
-	r.drop(1e-3, second, 3*second)
-	r.drop(1e-3, 30*second, 32*second)
-	r.run(36 * second)
-	f := r.only(pagesAndCloses + ", open critical loss")
-	if len(f.Spells) != 2 || f.Spells[1].From.Sub(f.Spells[0].Until) < 27*second || f.From != firstHit(r.reported).At {
-		t.Errorf("it is from %d, with the spells %v", f.From, f.Spells)
-	}
-}
-
-func TestOnlyWatchedTimeClosesAFinding(t *testing.T) {
-	r := newRig(t)
-	r.drop(1e-3, second, 3*second)
-	r.drop(1e-3, 100*second, 102*second)
-	r.run(6 * second)
-	r.paused = true
-	r.run(93 * second)
-	r.paused = false
-	r.run(20 * second)
-	if f := r.only(pagesAndCloses); f.Hits != len(r.reported) || f.From != firstHit(r.reported).At {
-		t.Errorf("it has %d of %d hits, from %d", f.Hits, len(r.reported), f.From)
-	}
-}
-
-func TestHarmIsWithdrawnIfItsProbesArrive(t *testing.T) {
-	r := newRig(t)
-	r.late = true
-	r.drop(1e-3, second, 3*second)
-	r.run(15 * second)
-	r.only("open warning harm, withdrawn warning harm")
-}
-
-func TestAShortlistNarrowsUnderItsID(t *testing.T) {
-	r := newRig(t)
-	r.decide = func(faults []watch.Fault) []watch.Fault {
-		if len(faults) > 0 && r.fleet.Now.Sub(rowtest.Start) < 7*second {
-			faults[0].Sharp = false
-			faults[0].Links = slices.Sorted(slices.Values([]topology.LinkID{r.uplink(), r.hostLink()}))
-		}
-		return faults
-	}
-	r.drop(1e-3, second, 0)
-	r.run(10 * second)
-	if f := r.only("open critical loss"); len(r.versions[0].Suspects) != 2 || f.Link == nil {
-		t.Errorf("it went from %v to %v", r.versions[0].Links(), f.Links())
-	}
-}
-
-func TestADeadCablePagesOnlyIfRoutesStayOnIt(t *testing.T) {
-	for lasts, want := range map[time.Duration]string{
-		2 * second: "open warning loss",
-		8 * second: "open warning loss, open critical loss",
+func TestNoRouteLeadsAroundAHostsOnlyCableOrARacksOnlySwitch(t *testing.T) {
+	d := newDesk(t)
+	trunk := d.Fabric.CableSite(d.link(uplink))
+	for name, c := range map[string]struct {
+		sites  []route.Site
+		routed bool
+	}{
+		"a cable between switches": {[]route.Site{trunk}, true},
+		"or the switch above":      {[]route.Site{{Kind: route.Switch, Device: d.device("agg-0-0-0")}, trunk}, true},
+		"or the rack's switch":     {[]route.Site{{Kind: route.Switch, Device: d.device("tor-0-0-0")}, trunk}, false},
+		"a host's cable":           {[]route.Site{d.Fabric.CableSite(d.link(hostLink))}, false},
 	} {
-		t.Run(lasts.String(), func(t *testing.T) {
-			r := newRig(t)
-			r.drop(1, second, second+lasts, r.uplink(), r.top.Links[r.uplink()].Reverse)
-			r.run(second + lasts)
-			for _, own := range r.fleet.Rows {
-				own.Path = row.Path{} // no trace shows the cable any more
-			}
-			r.fleet.Index()
-			r.run(5 * second)
-			if f := r.only(want); len(f.Links()) != 2 || len(f.Unreachable) == 0 {
-				t.Errorf("it gives %v, and %v as unreachable", f.Links(), f.Unreachable)
-			}
-		})
-	}
-}
-
-func TestAFullQueueIsCongestion(t *testing.T) {
-	r := newRig(t)
-	r.amend = func(h *row.Hit) {
-		h.Queue = &api.Queue{Wait: time.Millisecond, Delay: time.Millisecond, Runs: 1, Tail: true}
-	}
-	r.drop(1e-2, second, 0)
-	r.run(8 * second)
-	r.only("open warning harm, open warning congestion")
-}
-
-func TestAHostWithUnseenDropsAppearsBesideItsLink(t *testing.T) {
-	r := newRig(t)
-	r.unseen = "an XDP program"
-	r.drop(1e-2, second, 0, r.hostLink())
-	r.run(5 * second)
-	if f := r.only(""); f.Host != f.Link.FromDevice {
-		t.Errorf("%v has the host %q", f.Link, f.Host)
-	}
-}
-
-func TestDelayOnAHostsLinkIsTheHosts(t *testing.T) {
-	r := newRig(t)
-	r.fleet.Add(rowtest.Fault{Links: []topology.LinkID{r.hostLink()}, Kind: api.Delay, Rate: 1e-2, From: second})
-	r.run(5 * second)
-	if len(r.saved) > 0 || !slices.Contains(r.trouble, r.top.API(r.hostLink()).FromDevice) {
-		t.Errorf("there are %d findings, and trouble at %v", len(r.saved), r.trouble)
-	}
-}
-
-func TestWithoutATopologyAFindingOpensAndClosesWithItsOnset(t *testing.T) {
-	r := newRig(t)
-	r.flat = true
-	r.elect()
-	r.drop(3e-4, second, 3*second)
-	r.run(20 * second)
-	f := r.only("open critical loss, closed critical loss")
-	if f.Cause != api.Unlocated || f.Witnesses[0].OnsetEarliest.After(wall(rowtest.Start.Add(second))) {
-		t.Errorf("its cause is %q, and a witness says %+v", f.Cause, f.Witnesses[0])
-	}
-}
-
-func TestANewLeaderCountsNothingTwice(t *testing.T) {
-	for _, at := range []time.Duration{2 * second, 5 * second, 25 * second} {
-		for _, foreign := range []bool{false, true} {
-			t.Run(fmt.Sprint(at, foreign), func(t *testing.T) {
-				r := newRig(t)
-				r.drop(1e-3, second, 8*second)
-				r.run(at)
-				if api.Unmarshal(r.saved[0].Checkpoint, new(map[string]any)) == nil {
-					t.Error("release 0.4.0 would take the checkpoint for its own")
-				}
-				if foreign {
-					r.saved[0].Checkpoint, _ = api.Marshal(map[string]int{"Numbering": 1})
-				}
-				r.elect()
-				r.run(30*second - at)
-				if f := r.only(pagesAndCloses); f.Hits != len(r.reported) || f.From != firstHit(r.reported).At {
-					t.Errorf("it has %d of %d hits, from %d", f.Hits, len(r.reported), f.From)
-				}
-			})
+		if d.routedAround(d.finding(place{form: shortlist, sites: c.sites}, d.hits(overUplink, 20, 128, 0)), at(10)) != c.routed {
+			t.Errorf("%s: want %t", name, c.routed)
 		}
 	}
 }
 
-func TestAFindingStaysOpenWhileANewLeaderHasYetToFindItsFault(t *testing.T) {
-	r := newRig(t)
-	r.drop(3e-4, second, 0)
-	r.run(2 * second)
-	r.elect()
-	r.decide = func([]watch.Fault) []watch.Fault { return nil }
-	r.run(30 * second)
-	r.only("open warning harm, open critical loss")
-}
-
-func TestAFloorFaultThatWasNamedJustBeforeAFailoverPages(t *testing.T) {
-	r := newRig(t)
-	r.drop(3e-4, second, 3*second)
-	r.run(2 * second)
-	r.elect()
-	r.decide = func([]watch.Fault) []watch.Fault { return nil }
-	r.run(10 * second)
-	if f := r.only(""); f.Severity != api.Critical || f.Hits != len(r.reported) {
-		t.Errorf("it is %s, with %d of %d hits", f.Severity, f.Hits, len(r.reported))
+func TestRivalsThatChangeAPlaceAndThoseThatDoNot(t *testing.T) {
+	d := newDesk(t)
+	up, during := route.LinkSite(d.link(uplink)), []interval.Interval{interval.Of(at(0), at(2))}
+	elsewhere := route.Site{Kind: route.Switch, Device: d.device("tor-0-1-1")}
+	for name, c := range map[string]struct {
+		verdict infer.Verdict
+		form    form
+		links   int
+	}{
+		"a cable, or one of its directions": {infer.Verdict{Site: d.Fabric.CableSite(up.Link), Rivals: []route.Site{up}}, oneCable, 2},
+		"a rival with no link on the way":   {infer.Verdict{Site: up, Rivals: []route.Site{elsewhere}}, shortlist, 4},
+		"a link with a twin in series":      {infer.Verdict{Site: route.LinkSite(d.link("agg-0-0-0>spine-0-0-0"))}, shortlist, 2},
+	} {
+		c.verdict.On = during
+		if p := d.placeOf(api.Loss, &c.verdict, d.hits(overUplink, 20, 1, 0)); p.form != c.form || len(p.links) != c.links {
+			t.Errorf("%s: form %d with %d links", name, p.form, len(p.links))
+		}
 	}
 }
 
-func TestEveryFlipIsCountedOnceThroughManyFailovers(t *testing.T) {
-	for _, rate := range []float64{4e-6, 1e-3} {
-		t.Run(fmt.Sprint(rate), func(t *testing.T) {
-			r := newRig(t)
-			r.amend = func(h *row.Hit) { h.Flips = []api.Flip{{Layer: "payload", Offset: 9, Count: 1}} }
-			r.fleet.Add(rowtest.Fault{
-				Links: []topology.LinkID{r.uplink()}, Kind: api.Corruption, Rate: rate,
-				From: second, Until: 20 * second,
-			})
-			for term := range 7 {
-				r.run(time.Duration(term)*second + step)
-				r.elect()
-			}
-			r.run(20 * second)
-			flips := 0
-			for _, f := range r.saved {
-				for _, flip := range f.AllFlips() {
-					flips += flip.Count
-				}
-			}
-			if flips != len(r.reported) || flips == 0 {
-				t.Errorf("the findings have %d of %d flips", flips, len(r.reported))
-			}
-		})
+func TestACleanFiveTupleThatComesLaterClearsTheOtherLinks(t *testing.T) {
+	d := newDesk(t)
+	f := d.finding(d.place(uplink), d.hits(overUplink, 20, 1, 0))
+	var out api.Finding
+	if d.describeTuples(&out, f); len(f.uncleared) != 3 || d.canClearMore(f) {
+		t.Fatalf("with no survey, %d links are not cleared, and clearing more is %t", len(f.uncleared), d.canClearMore(f))
+	}
+	clean := d.hits(overSibling, 1, 0, 3)[0]
+	if d.Surveys.Add(&survey.Path{Tuple: clean.Tuple, Trace: *clean.Path, Route: clean.Route}); !d.canClearMore(f) {
+		t.Fatal("a survey beside the link clears nothing")
+	}
+	out = api.Finding{}
+	if d.describeTuples(&out, f); len(out.CleanTuples) != 1 || len(f.uncleared) != 1 || f.uncleared[0] != d.link(downlink) {
+		t.Errorf("the clean five-tuples are %v, and leave %v", out.CleanTuples, f.uncleared)
 	}
 }
 
-func TestAFindingWhoseCableIsGoneClosesAsItWas(t *testing.T) {
-	r := newRig(t)
-	gone := &api.Link{FromDevice: "a", FromPort: "1", ToDevice: "b", ToPort: "1"}
-	r.saved = []api.Finding{{
-		ID: "f", State: api.Open, Kind: api.Loss, Severity: api.Warning, Link: gone, Hits: 9,
-		From: rowtest.Start - 1, Until: rowtest.Start,
-	}}
-	r.paused = true
-	r.elect()
-	r.run(12 * second)
-	if f := r.only("closed warning loss"); f.ID != "f" || *f.Link != *gone || f.Hits != 9 {
-		t.Errorf("it is now %+v", f)
+func TestAFindingKeepsALinkThatHasLeftTheTopology(t *testing.T) {
+	d := newDesk(t)
+	gone := api.Link{FromDevice: "gone", FromPort: "swp1", ToDevice: "agg-0-0-0", ToPort: "swp9"}
+	d.Restore(&api.Finding{ID: "f", State: api.Open, Kind: api.Loss, Link: &gone, Hits: 20, Harmed: 20, From: at(0), Until: at(2)})
+	got := d.Due(&publish.Publisher{Now: at(60), Began: at(5)})
+	if len(got) != 1 || got[0].State != api.Closed || got[0].Kind != api.Loss || !slices.Equal(got[0].Links(), []api.Link{gone}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestANewLeaderWaitsForAFindingsWarningsToBeReported(t *testing.T) {
+	d := newDesk(t)
+	link := d.Fabric.API(d.link(uplink))
+	d.Restore(&api.Finding{ID: "f", State: api.Open, Kind: api.Loss, Severity: api.Critical, Link: &link, Hits: 20, Harmed: 20, Pending: api.Pending{Hits: 15, Harmed: 15}, From: at(0), Until: at(2)})
+	d.all[0].Changed = true
+	if got := d.Due(&publish.Publisher{Now: at(3), Began: at(2.5)}); len(got) > 0 {
+		t.Errorf("it went from 20 hits to %d", got[0].Hits)
+	}
+}
+
+func TestFlipsThatVersion01PublishedAreNotCountedAgain(t *testing.T) {
+	d := newDesk(t)
+	d.Restore(&api.Finding{ID: "f", State: api.Withdrawn, Kind: api.Corruption, Through: 1})
+	hits := flipped(d.hits(overUplink, 2, 1, 0), 3) // of reports 1 and 2
+	d.Arrived(hits[0])
+	if d.Arrived(hits[1]); !hits[0].Counted || hits[1].Counted {
+		t.Errorf("counted are %t and %t; want only the first", hits[0].Counted, hits[1].Counted)
+	}
+}
+
+func TestAHitOfAHostThatHasLeftStaysCountedOnce(t *testing.T) {
+	d := newDesk(t)
+	link := d.Fabric.API(d.link(uplink))
+	d.Restore(&api.Finding{ID: "f", State: api.Open, Kind: api.Loss, Link: &link, Hits: 20, Harmed: 20, From: at(0), Until: at(2), Through: 9})
+	h := d.hits(overUplink, 1, 1, 1)[0]
+	h.Route, h.Earlier = route.Route{}, route.Route{}
+	if d.Arrived(h); !h.Counted || h.Owner != 0 || d.all[0].recount().trains != 20 {
+		t.Errorf("it is counted %t, and finding %d's; the finding has %d hits", h.Counted, h.Owner, d.all[0].total.trains)
 	}
 }

@@ -1,263 +1,247 @@
 package finding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
-	"dropsight/internal/locate/place"
+	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/publish"
-	"dropsight/internal/locate/row"
-	"dropsight/internal/locate/watch"
+	"dropsight/internal/locate/route"
 	"dropsight/internal/topology"
 )
 
-// A cause is a fault that is still being decided. A finding has one for each recent spell of its harm.
-type cause struct {
-	place.Fault // the latest decision, without its hits
-	id          int
-	finding     *finding
-	during      interval.Interval // of all its decisions
-	decided     api.Instant
-	// reported says that the latest decision rests mostly on hits that were final by then.
-	reported bool
-
-	samples  []sample // oldest first, and of times that do not overlap
-	strength sample   // the sum of those since its rate last changed
-	routine  float64  // see routineProbes
-}
-
-// takeFaults carries the decisions of one step into the findings.
-func (b *Book) takeFaults(faults []watch.Fault) {
-	// The finding of a fault that is gone keeps its hits for now, so that the fault which has them can carry it on.
-	var gone []*cause
-	for _, fault := range faults {
-		if c := b.causes[fault.ID]; c != nil && fault.Gone {
-			b.detach(c)
-			gone = append(gone, c)
+// listing returns the finding of the same time that names or lists a verdict's site.
+// That a place once went down does not settle a verdict that is in doubt, long afterwards.
+func (t *Tracker) listing(kind api.Kind, v *infer.Verdict) *finding {
+	return t.latestLike(kind, v.Hole(), func(f *finding) bool {
+		within := publish.ReopenWithin
+		if f.wentDown() && (len(v.Rivals) > 0 || v.Misfit) {
+			within = publish.CloseAfter
 		}
-	}
-	for i := range faults {
-		if !faults[i].Gone {
-			b.takeFault(b.withWayBack(faults[i]))
-		}
-	}
-	for _, c := range gone {
-		b.takeBack(c)
-	}
-}
-
-// withWayBack returns a dead link as its cable if another decision has the way back dead at the same time.
-func (b *Book) withWayBack(fault watch.Fault) *watch.Fault {
-	if !fault.Whole || len(fault.Links) != 1 {
-		return &fault
-	}
-	l := fault.Links[0]
-	back := b.topology.Links[l].Reverse
-	cable := []topology.LinkID{min(l, back), max(l, back)}
-	for _, f := range b.byLink[back] {
-		for _, c := range f.causes {
-			if c.id != fault.ID && c.Whole && within(c.Links, cable) && c.during.Meets(fault.During) {
-				fault.Links, fault.Cable = cable, true
-			}
-		}
-	}
-	return &fault
-}
-
-func (b *Book) takeFault(fault *watch.Fault) {
-	c := b.causes[fault.ID]
-	if c != nil && !c.mayMoveTo(&fault.Fault) {
-		b.detach(c)
-		b.takeBack(c)
-		c = nil
-	}
-	if c == nil {
-		c = &cause{id: fault.ID, during: fault.During}
-		b.attach(c, b.findingFor(&fault.Fault, nil))
-	} else if f := c.finding; len(f.causes) == 1 && f.earlier == nil &&
-		(!f.stands() || !samePlace(&c.Fault, &fault.Fault)) {
-		b.rematch(c, &fault.Fault)
-	}
-	f := c.finding
-	c.Fault, c.during, c.decided = fault.Fault, c.during.Join(fault.During), b.now
-	c.Hits = nil
-	c.reported = mostlyReported(&fault.Fault)
-
-	was := f.where
-	b.move(f, f.bestPlace())
-	if !samePlace(&was, &f.where) {
-		b.disown(f, func(e *entry) bool { return !e.inherited && crossing(&e.Path, f.where.Links) == 0 })
-	}
-	for _, h := range fault.Hits {
-		if e := b.entries[h]; e != nil && h.State != row.TakenBack {
-			b.give(e, f)
-			e.cause = c
-		}
-	}
-	b.measure(c, &fault.Fault)
-}
-
-func mostlyReported(fault *place.Fault) bool {
-	return 3*count(fault.Hits, func(h *row.Hit) bool { return h.State == row.Final }) >= 2*len(fault.Hits)
-}
-
-// rematch moves a cause to an older finding, if its new place shows it to be more of that one.
-func (b *Book) rematch(c *cause, fault *place.Fault) {
-	own := c.finding
-	older := b.findingFor(fault, own)
-	if older == own {
-		return
-	}
-	b.detach(c)
-	b.attach(c, older)
-	for _, e := range slices.Clone(own.tidy()) {
-		b.give(e, older)
-	}
-}
-
-// mayMoveTo reports whether a cause can stay in its finding with a new place. It cannot take other causes along.
-func (c *cause) mayMoveTo(fault *place.Fault) bool {
-	f := c.finding
-	if f.earlier != nil {
-		return nested(f.earlier, fault)
-	}
-	return !slices.ContainsFunc(f.causes, func(o *cause) bool { return o != c && !nested(&o.Fault, fault) })
-}
-
-func (b *Book) attach(c *cause, f *finding) {
-	b.causes[c.id], c.finding, f.causes = c, f, append(f.causes, c)
-}
-
-func (b *Book) detach(c *cause) {
-	f := c.finding
-	delete(b.causes, c.id)
-	f.causes = without(f.causes, c)
-}
-
-// takeBack takes from a finding what a detached cause gave it.
-func (b *Book) takeBack(c *cause) {
-	f := c.finding
-	groundless := len(f.causes) == 0 && f.earlier == nil
-	b.disown(f, func(e *entry) bool { return e.cause == c || groundless })
-	if !groundless {
-		b.move(f, f.bestPlace())
-	}
-}
-
-// retireCauses drops the causes that are no longer decided. Their finding keeps its place.
-func (b *Book) retireCauses(f *finding) {
-	f.causes = slices.DeleteFunc(f.causes, func(c *cause) bool {
-		if b.now.Sub(c.decided) < recentFor {
-			return false
-		}
-		delete(b.causes, c.id)
-		f.earlier = new(f.where)
-		return true
+		return slices.Contains(f.sites, v.Site) && f.span(within).Meets(v.Hull())
 	})
 }
 
-// findingFor returns the finding that a fault carries on. Failing that it returns the fault's own, or a new one.
-func (b *Book) findingFor(fault *place.Fault, own *finding) *finding {
-	best, most := own, unrelated
-	for _, f := range b.at(fault.Links) {
-		if f == own || f.kind != fault.Kind || own != nil && own.stands() && !f.stands() {
-			continue
+// findingFor returns the finding that a verdict's place and hits carry on, or a new one.
+func (t *Tracker) findingFor(kind api.Kind, p place, hits []*pool.Hit, settled map[*finding]bool, since api.Instant) *finding {
+	during := interval.Of(hits[0].At, hits[len(hits)-1].At)
+	if f := t.latestLike(kind, mostlyWhole(hits), func(f *finding) bool {
+		return (f.same(&p) || t.stands(f) && f.equal(&p)) && f.span(f.reopenWithin()).Meets(during)
+	}); f != nil {
+		if !slices.Contains(f.sites, p.sites[0]) {
+			f.sites = append(f.sites, p.sites[0])
 		}
-		k := b.kinship(f, fault)
-		if k > most || k == most && k != unrelated && f.brief.during.Until > best.brief.during.Until {
-			best, most = f, k
+		f.add(p.links...)
+		return f
+	}
+	if f := cmp.Or(t.forerunner(&p, hits), t.unplacedAt(kind, &p, hits)); f != nil && !settled[f] {
+		f.move(p)
+		return f
+	}
+	f, shared := t.formerOwner(hits)
+	switch {
+	case f == nil || f.form == atHost && p.form != atHost || !f.resembles(hits):
+	case t.stands(f) && !t.partOf(&f.place, &p) && !p.within(&f.place) && !f.within(&p):
+	case f.named() && !slices.Contains(p.sites, f.sites[0]) && f.outlasted(during, hits) && 5*shared < 4*f.recount().trains:
+	case f.named() && !p.named() && f.overlaps(&p) && 2*shared > len(hits):
+		return f // a name is not given up for a tie
+	case t.pinned(&f.place) && !p.named() && f.within(&p) && (2*shared > len(hits) || f.vetting.tested != "") && !f.recount().hole():
+		return f // nor is the shortest list that there can be
+	case f.form == shortlist && p.form == unlocated && f.recount().hole() && !t.Doubtful(hits[0]):
+		return f // nor is a list for no place at all
+	case settled[f]:
+	case 5*shared >= 4*f.recount().trains && (!t.pinned(&f.place) || f.overlaps(&p)):
+		f.move(p)
+		return f
+	case !f.named() && (f.overlaps(&p) || f.form == unlocated && p.form == unlocated) && 2*shared > len(hits):
+		if p.within(&f.place) && p.form >= f.form {
+			f.move(p)
+		}
+		return f
+	}
+	// Lasting or flapping trouble that cannot be named is one finding too.
+	if f := t.latest(kind, func(f *finding) bool {
+		similar := f.form == unlocated && p.form == unlocated && !f.betweenOthers(hits) ||
+			f.form >= shortlist && p.form >= shortlist && (f.form == oneCable && slices.Contains(p.sites, f.sites[0]) || !f.named()) &&
+				(p.within(&f.place) || f.within(&p)) && f.resembles(hits)
+		// Twins that stand are as good as named, so a longer list is more of theirs only if they head it.
+		similar = similar && (f.named() || !t.stands(f) || slices.Contains(f.sites, p.sites[0]))
+		similar = similar && !t.goesBeyond(f, hits) && (f.form != shortlist || !t.harmedElsewhere(f, p.sites[0]))
+		return similar && (!p.named() || p.form == oneCable) && f.span(publish.CloseAfter+reportLag).Meets(during)
+	}); f != nil {
+		if p.named() {
+			f.move(p)
+		}
+		return f
+	}
+	// A place that an open shortlist has is that finding's, even if a backlog shares no hit with it.
+	listsIt := func(f *finding) bool {
+		return p.named() && f.form == shortlist && f.Published == api.Open && !settled[f] &&
+			p.within(&f.place) && f.resembles(hits) && !t.harmedElsewhere(f, p.sites[0])
+	}
+	if f := t.latest(kind, listsIt); f != nil {
+		f.move(p)
+		return f
+	}
+	if f := t.resumed(&p, hits); f != nil && !settled[f] {
+		if !t.stands(f) {
+			f.move(p)
+		}
+		return f
+	}
+	return t.open(kind, p, since)
+}
+
+// latest returns the last finding of a kind that matches, and still counts.
+func (t *Tracker) latest(kind api.Kind, match func(*finding) bool) *finding {
+	for _, f := range slices.Backward(t.all) {
+		if f.kind == kind && f.Published != api.Withdrawn && !f.displaced && !f.empty() && match(f) {
+			return f
 		}
 	}
-	if best == nil {
-		return b.open(fault.Kind)
+	return nil
+}
+
+// latestLike is latest for total or partial loss, and prefers a finding of the same sort. Partial loss is never more of
+// a cable or switch that went down: that is only a warning, and its whole trains would outweigh the new fault's hits.
+func (t *Tracker) latestLike(kind api.Kind, whole bool, match func(*finding) bool) *finding {
+	if f := t.latest(kind, func(f *finding) bool { return f.total.hole() == whole && match(f) }); f != nil {
+		return f
+	}
+	return t.latest(kind, func(f *finding) bool { return !f.wentDown() && match(f) })
+}
+
+// wentDown reports whether a finding was published as a cable or switch that routes moved off.
+func (f *finding) wentDown() bool { return f.total.hole() && f.Published != "" && !f.critical }
+
+// formerOwner returns the finding that has most of the hits now, and how many.
+func (t *Tracker) formerOwner(hits []*pool.Hit) (owner *finding, trains int) {
+	counts := map[int]int{}
+	for _, h := range hits {
+		if f := t.byNumber[h.Owner]; f != nil && f.Published != api.Withdrawn {
+			if counts[h.Owner] += h.Count(); counts[h.Owner] > trains {
+				owner, trains = f, counts[h.Owner]
+			}
+		}
+	}
+	return owner, trains
+}
+
+// resembles reports whether hits could be more of a finding's own: as often whole, and with about as many probes harmed.
+func (f *finding) resembles(hits []*pool.Hit) bool {
+	const factor = 4
+	own, other := f.recount().harmed/max(f.total.trains, 1), typicalHarm(hits)
+	if len(f.hits) > 0 {
+		own = typicalHarm(f.hits)
+	}
+	// Flips are too few in a train to tell.
+	return f.kind != api.Loss || f.total.hole() == mostlyWhole(hits) && other <= factor*own && own <= factor*factor*other
+}
+
+// typicalHarm returns the median of the probes that a train lost.
+func typicalHarm(hits []*pool.Hit) int {
+	var harm []int
+	for _, h := range spread(hits, 63) {
+		harm = append(harm, h.Harmed/h.Count())
+	}
+	slices.Sort(harm)
+	return harm[len(harm)/2]
+}
+
+// accounting returns a named finding, of the same time, that would have harmed the verdict's trains about as often.
+// The hits are then that fault's. They look like another's only because some of its other hits are missing.
+func (t *Tracker) accounting(kind api.Kind, v *infer.Verdict, hits []*pool.Hit) *finding {
+	const most, mostTraced, often = 0.8, 0.6, 0.3
+	const moments, strays = 5, 0.1 // more than route changes account for
+	hits = spread(hits, 200)
+	hole, reach := mostlyWhole(hits), time.Second
+	if hole {
+		reach = publish.CloseAfter / 2
+	}
+	chances, best, bestSum := make([]float64, len(hits)), (*finding)(nil), 0.0
+	for _, f := range t.all {
+		if f.kind != kind || f.Published == api.Withdrawn || !f.named() && (!hole || f.form != shortlist) || f.recount().hole() != hole || !f.total.during.Widen(reach).Holds(v.Hull().From) {
+			continue
+		}
+		if f.outlasted(v.Hull(), hits) || 2*count(hits, f.beyond) > len(hits) {
+			continue
+		}
+		if f.settled || !f.critical && hole || f.perTrain == 0 || slices.ContainsFunc(f.links, func(l topology.LinkID) bool {
+			return v.Site.Kind > route.Cable && v.Site.Scope.By == route.All && t.Fabric.Has(v.Site, l)
+		}) {
+			continue // routes have moved off it, or the verdict is the wider fault
+		}
+		if !f.named() && 2*count(hits, func(h *pool.Hit) bool { return h.Owner == f.number }) > len(hits) && f.total.during.From >= v.Hull().From.Add(-reach/2) {
+			continue // the verdict is about the same hits, and may narrow the list
+		}
+		rate, sum := f.perTrain, 0.0
+		if hole {
+			rate = 1
+		}
+		for i, h := range hits {
+			if !hole && !f.total.during.Widen(reach).Holds(h.At) {
+				continue
+			}
+			p := 0.0
+			for _, s := range f.sites[:min(len(f.sites), 4)] {
+				p = max(p, float64(t.Fabric.Crosses(s, h.Taken())))
+			}
+			chances[i], sum = chances[i]+rate*p, sum+rate*p
+		}
+		if sum > bestSum {
+			best, bestSum = f, sum
+		}
+	}
+	var explained, all [2]float64    // without and with a trace
+	apart, last := 0, api.Instant(0) // moments at which a trace led round them
+	for i, h := range hits {
+		if chances[i] == 0 && h.Taken().Traced() && h.At.Sub(last) > interval.Grain {
+			apart, last = apart+1, h.At
+		}
+		side := 0
+		if h.Taken().Traced() {
+			side = 1
+		}
+		if all[side]++; chances[i] > often*min(v.Total(), 1)*float64(t.Fabric.Crosses(v.Site, h.Taken())) {
+			explained[side]++
+		}
+	}
+	if explained[0]+explained[1] < most*(all[0]+all[1]) || explained[1] < mostTraced*all[1] || !hole && apart >= max(moments, int(strays*all[1])) {
+		return nil
 	}
 	return best
 }
 
-// kinship is a reason to take a fault for more of a finding. The greater is the better.
-type kinship int
-
-const (
-	unrelated kinship = iota
-	nestedPlaces
-	sharedHits
-	onePlace
-)
-
-func (b *Book) kinship(f *finding, fault *place.Fault) kinship {
-	alike := f.where.Whole == fault.Whole
-	owns := func(h *row.Hit) bool { return b.owner(h) == f }
-	switch {
-	case f.brief.empty() || !f.span(f.reopenWithin()).Meets(fault.During):
-		return unrelated
-	case isHole(&f.where) != isHole(fault) && fault.Sharp && f.where.Sharp && !f.span(time.Second).Meets(fault.During):
-		return unrelated // a wrong route in a switch is another fault than its failure
-	case samePlace(&f.where, fault) && (alike || f.critical || !f.where.Whole):
-		return onePlace
-	case len(f.causes) == 0 && f.earlier == nil && slices.ContainsFunc(fault.Hits, owns):
-		return sharedHits
-	case !alike || !nested(&f.where, fault):
-		return unrelated
-	case fault.Whole && (fault.Cable || f.where.Cable) && len(fault.Links)+len(f.where.Links) == 3:
-		return nestedPlaces // a dead direction takes the other with it, once ARP expires
-	case slices.ContainsFunc(f.causes, func(c *cause) bool { return c.during.Meets(fault.During) }):
-		return unrelated // it was found beside that one
-	case !fault.Sharp && (!mostlyReported(fault) || fault.During.From < f.brief.during.From.Add(-time.Second)):
-		return unrelated // a list says too little to move a finding's start, or to reopen it on warnings
-	case fault.Whole:
-		return nestedPlaces
-	case !within(fault.Links, f.where.Links) && !f.critical && !f.congested && f.kind == api.Loss:
-		return unrelated // a neighbour's fault must not make a faint link page
-	case f.span(publish.CloseAfter + time.Second).Meets(fault.During):
-		return nestedPlaces
-	}
-	return unrelated
+// remnant reports whether a verdict is only the last moment of a finding's harm, which the evidence from the given time on has cut off.
+// Earlier weighings saw more of it.
+func (t *Tracker) remnant(v *infer.Verdict, hits []*pool.Hit, from api.Instant) bool {
+	g, shared := t.formerOwner(hits)
+	return 2*shared > len(hits) && g != nil && from.Sub(g.recount().during.From) > time.Second && v.Hull().Until.Sub(from) < time.Second
 }
 
-func isHole(fault *place.Fault) bool { return fault.Picks == place.Destinations }
-
-// bestPlace returns the one of a finding's decisions that says the most: the latest sharp one, or else the narrowest.
-func (f *finding) bestPlace() place.Fault {
-	best := f.earlier
-	for _, c := range f.causes {
-		if best == nil || len(c.Links) <= len(best.Links) && !best.Sharp || samePlace(best, &c.Fault) ||
-			c.Sharp && (len(c.Links) < len(best.Links) && !best.Cable || c.Cable || !best.Sharp) {
-			next := c.Fault
-			next.Confirmed = next.Confirmed || samePlace(&f.where, &next) && f.where.Confirmed
-			best = &next
+// lastSpell returns the last of a verdict's times that is not far shorter than the longest.
+func lastSpell(v *infer.Verdict) (last interval.Interval) {
+	for _, on := range v.On {
+		if 4*on.Length() >= min(last.Length(), time.Second) {
+			last = on
 		}
 	}
-	return *best
+	return last
 }
 
-// samePlace reports whether two decisions send an operator to the same links, or the same switch.
-func samePlace(a, b *place.Fault) bool {
-	return a.Device == b.Device && (a.Device != place.NoDevice || slices.Equal(a.Links, b.Links))
-}
-
-// nested reports whether one of two places may be a narrower account of the other.
-// A switch that is named is no account of one of its links that is.
-func nested(a, b *place.Fault) bool {
-	if b.Device != place.NoDevice {
-		a, b = b, a
+// outlasted reports whether whole trains, lost during v, are too late to be the rest of a finding's fault:
+// routes have converged since its own verdict last stood. Unanswered visits may come in a batch long before the rest.
+func (f *finding) outlasted(v interval.Interval, hits []*pool.Hit) bool {
+	converging := infer.Defaults().Converging
+	if f.upheld == 0 || !mostlyWhole(hits) {
+		return false
 	}
-	switch {
-	case b.Device != place.NoDevice:
-		return a.Device == b.Device
-	case a.Device != place.NoDevice:
-		return !b.Sharp && 2*len(shared(a.Links, b.Links)) >= min(len(a.Links), len(b.Links))
+	if hits[len(hits)-1].Unanswered && v.From.Sub(f.upheld) <= converging {
+		return v.Until.Sub(f.upheld) > publish.CloseAfter/2
 	}
-	return within(a.Links, b.Links) || within(b.Links, a.Links)
-}
-
-// reopenWithin returns how long after its last hit the same fault carries on a finding. It grows with its age.
-func (f *finding) reopenWithin() time.Duration {
-	return min(max(publish.ReopenWithin, f.brief.during.Length()), 15*publish.ReopenWithin)
-}
-
-// span returns the time of a finding's harm and any since in which its place was not watched, widened by d.
-func (f *finding) span(d time.Duration) interval.Interval {
-	return interval.Of(f.brief.during.From, max(f.brief.during.Until, f.quiet.blind)).Widen(d)
+	return v.Until.Sub(f.upheld) > converging
 }

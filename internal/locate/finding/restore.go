@@ -1,236 +1,185 @@
 package finding
 
 import (
-	"bytes"
-	"fmt"
-	"hash/crc32"
+	"cmp"
 	"slices"
-	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/locate/infer"
 	"dropsight/internal/locate/interval"
-	"dropsight/internal/locate/place"
+	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/publish"
-	"dropsight/internal/locate/row"
+	"dropsight/internal/locate/seam"
 )
 
-// A new leader starts from the saved findings, and reads the last reports again. A hit that a saved finding has
-// counted is evidence like any other, but is not counted twice.
+// A new leader starts from the published findings, and reads the last reports again. Each hit that a finding
+// has counted goes back to that finding. The others are weighed as if they were new.
 
-// An inheritance is what a finding had counted when this leader took it over.
-type inheritance struct {
-	during  interval.Interval
-	through uint64
-	// flips are the keys of its flips beyond the settled reports. It is nil if the former leader did not list them.
-	flips map[uint64]bool
-	// displaced says that the topology no longer has its place. It goes on saying what it said, and closes.
-	displaced bool
+// inherited is what a Tracker has taken over from former leaders.
+type inherited struct {
+	owners   map[hitKey][]*finding // of the listed hits that have yet to be read again
+	unlisted []*finding
+	// flipsThrough is the last report whose flips version 0.1 has put in findings.
+	flipsThrough uint64
 }
 
-func (f *finding) displaced() bool { return f.inherited != nil && f.inherited.displaced }
-
-// A checkpoint is what a finding's public fields lack. It is stored, so a field whose meaning changes needs a new name.
-type checkpoint struct {
-	Rate         rate
-	Whole, Faint int
-	Sharp        bool
-	Picks        place.Picks
-	ListsPath    bool
-	Rise         api.Instant
-	Flips        []uint64 `cbor:",omitempty"`
-}
-
-// checkpointMark comes first. No CBOR starts with it, so release 0.4.0 does not take the rest for its own.
-const checkpointMark = "\xff"
-
-// flipKey names a hit with flips to every leader.
-func flipKey(e *entry) uint64 {
-	text := fmt.Append(nil, e.Tuple, e.Wall.UnixMicro(), e.Flips[:min(len(e.Flips), 1)])
-	return e.Seq<<32 | uint64(crc32.ChecksumIEEE(text))
-}
-
-func (b *Book) checkpoint(f *finding) []byte {
-	c := checkpoint{Rate: f.rate, Sharp: f.where.Sharp, ListsPath: f.listsPath(), Rise: f.rise}
-	c.Whole, c.Faint, c.Picks = f.brief.whole, f.brief.faint, f.where.Picks
-	for _, e := range f.hits {
-		if e.Kind == api.Corruption && e.Seq > b.settled {
-			c.Flips = append(c.Flips, flipKey(e))
-		}
-	}
-	data, _ := api.Marshal(c) // it holds only numbers
-	return append([]byte(checkpointMark), data...)
-}
-
-// checkpointOf returns a saved finding's checkpoint. If it has none of this form, its public fields give a fair one.
-func checkpointOf(saved *api.Finding) (c checkpoint, own bool) {
-	data, marked := bytes.CutPrefix(saved.Checkpoint, []byte(checkpointMark))
-	if marked && api.Unmarshal(data, &c) == nil {
-		return c, true
-	}
-	c = checkpoint{Sharp: saved.Link != nil || saved.Device != "", Rate: rate{
-		PerProbe: saved.LossRate, Low: saved.LossRateLow, High: saved.LossRateHigh,
-		PerTrain: min(saved.LossRate*place.MeanTrain, 1),
-	}}
-	if len(saved.Unreachable) > 0 || saved.LossRate > 0.9 && saved.Kind == api.Loss {
-		c.Whole = saved.Hits
-	} else {
-		c.Faint = saved.Hits / 2
-	}
-	return c, false
-}
-
-func (b *Book) restore(saved *api.Finding) {
-	if saved.Kind == api.Corruption && saved.Checkpoint == nil { // release 0.1 saved all flips together
-		b.settled = max(b.settled, saved.Through)
+// Restore takes over a finding from a former leader.
+func (t *Tracker) Restore(saved *api.Finding) {
+	if saved.Kind == api.Corruption && saved.Checkpoint == nil { // version 0.1 published all flips together
+		t.flipsThrough = max(t.flipsThrough, saved.Through)
 	}
 	if saved.State == api.Withdrawn {
 		return
 	}
 	kind := saved.Kind
-	switch {
-	case kind == api.Unknown && saved.DelayMS > 0:
-		kind = api.Delay
-	case kind == api.Unknown || kind == api.Congestion || kind == api.Harm:
+	if kind == api.Unknown || kind == api.Congestion || kind == api.Harm {
 		kind = api.Loss
 	}
-	c, own := checkpointOf(saved)
-	f := b.open(kind)
-	f.shown, f.rate, f.past = saved, c.Rate, tallyOf(saved)
-	f.past.whole = min(c.Whole, f.past.trains)
-	f.past.faint = min(c.Faint, f.past.trains-f.past.whole)
-	f.brief = f.past.summary
-	congested := saved.Kind == api.Congestion
-	f.grade = grade{
-		lost: saved.Kind != api.Harm, critical: saved.Graded() == api.Critical,
-		congested: congested, queueShown: congested, rise: c.Rise,
+	f := t.open(kind, t.placeIn(saved), saved.Until)
+	f.Record, f.shown, f.through, f.past, f.stale = publish.RecordOf(saved), saved, saved.Through, tallyOf(saved), true
+	f.past.trains = max(f.past.trains, 1-min(saved.Hits, 1)) // version 0.1 has findings without hits
+	f.estimate = estimate{perProbe: saved.LossRate, low: saved.LossRateLow, high: saved.LossRateHigh, n: float64(f.past.trains), at: saved.Until}
+	f.grade = grade{critical: saved.Graded() == api.Critical, congested: saved.Kind == api.Congestion}
+	if f.early = saved.Kind == api.Harm; saved.Pending.Hits > 0 {
+		f.SentAt = saved.Until.Add(reportLag) // an update before those are reported would count too few
 	}
-	f.inherited = &inheritance{during: f.past.during, through: saved.Through}
-	b.inherited = max(b.inherited, saved.Through)
-	if own && kind == api.Corruption {
-		f.inherited.flips = map[uint64]bool{}
-		for _, key := range c.Flips {
-			f.inherited.flips[key] = true
+	if t.resume(f, saved.Checkpoint); f.unlisted {
+		t.unlisted = append(t.unlisted, f)
+	}
+	f.prediction = prediction{place: t.placeIn(saved), confirmed: saved.Confirmed}
+	if f.displaced = t.displaces(saved); f.displaced {
+		f.place, f.sealed = place{}, true
+		return
+	}
+	f.tested = interval.Of(saved.From, saved.Until)
+	f.vetting = vetting{proposed: f.place, public: t.placeIn(saved), tested: f.vetting.tested, passed: f.vetting.passed}
+	if f.within(&f.vetting.public) && f.vetting.public.within(&f.place) {
+		f.vetting.public, f.vetting.proven = f.place, t.Fabric == nil || t.pinned(&f.place)
+	}
+}
+
+// Resume is called before anything is weighed. A shortlist gets as long to be narrowed as if it were new.
+func (t *Tracker) Resume(now api.Instant) {
+	for _, f := range t.all {
+		if f.since, f.prediction.since = now, now; f.Published == api.Open {
+			t.unwatched(f, f.shown.Until, now)
 		}
-	}
-
-	where, found := b.placeOf(saved)
-	where.Kind, where.Whole, where.Sharp, where.Real = kind, 2*c.Whole > saved.Hits, c.Sharp, !c.ListsPath
-	where.Picks, f.inherited.displaced = c.Picks, !found
-	if found && len(where.Links) > 0 {
-		b.move(f, where)
-		f.earlier = &where
-	}
-	f.Record = publish.RecordOf(saved)
-}
-
-// placeOf returns a saved finding's place, if the topology has it. A switch is the same one with other cables.
-func (b *Book) placeOf(saved *api.Finding) (where place.Fault, found bool) {
-	links := saved.Links()
-	where = place.Fault{Device: place.NoDevice, Cable: saved.Link != nil && len(links) == 2, Final: true}
-	where.Confirmed = saved.Confirmed
-	if b.topology == nil {
-		return where, len(links) == 0
-	}
-	for _, link := range links {
-		if l, ok := b.topology.Find(link); ok {
-			where.Links = append(where.Links, l)
-		}
-	}
-	slices.Sort(where.Links)
-	if d, ok := b.topology.Named(saved.Device); ok {
-		where.Device, where.Site = d, place.Site{Shape: place.Switch, Device: d}
-		return where, len(where.Links) > 0
-	}
-	return where, len(where.Links) == len(links)
-}
-
-// tallyOf returns the tally of a saved finding, less the hits that had yet to be reported.
-func tallyOf(saved *api.Finding) (t tally) {
-	t.during = interval.Of(saved.From, saved.Until)
-	t.trains, t.harmed = saved.Hits-saved.Pending.Hits, saved.Harmed-saved.Pending.Harmed
-	if saved.Kind != api.Harm {
-		t.trains = max(t.trains, 1) // release 0.1 has findings without hits
-	}
-	t.delay = time.Duration(saved.DelayMS * float64(t.trains) * float64(time.Millisecond))
-	for _, dscp := range saved.Classes {
-		t.classes |= 1 << (uint(dscp) % 64)
-	}
-	t.addFlips(saved.AllFlips())
-	left := t.harmed // the unreported ones were the latest
-	for _, bar := range saved.Timeline {
-		t.chart(saved.From.Add(time.Duration(bar.OffsetMS+1)*time.Millisecond), min(bar.Harmed, left))
-		left -= min(bar.Harmed, left)
-	}
-	t.extent = publish.ExtentOf(saved)
-	return t
-}
-
-// resume comes with the first step. Nobody has watched the open findings' places for a while.
-func (b *Book) resume(now api.Instant) {
-	for _, f := range b.all {
-		f.since = now
-		if f.Published == api.Open {
-			f.quiet.blind = now
+		if f.vetting.passed != 0 { // the reports that it waited for were held up too
+			f.vetting.passed = now
 		}
 	}
 }
 
-// reclaim reports whether a former leader has counted a reported hit, and gives it back to its finding.
-func (b *Book) reclaim(e *entry) bool {
-	e.inherited = e.Kind == api.Corruption && e.Seq <= b.settled
-	if e.Seq > b.inherited {
-		return e.inherited
-	}
-	candidates := b.all // a load may have changed its way
-	if e.hasPath() && e.Kind != api.Corruption {
-		candidates = append(b.along(&e.Path), b.byLink[nowhere]...)
-	}
-	var best *finding
-	most := -1.0
-	for _, f := range candidates {
-		if f.kind == e.Kind && f.inherited != nil && f.hasCounted(e) {
-			if chance := crossing(&e.Path, f.where.Links) * f.rate.PerTrain; chance > most {
-				best, most = f, chance
+// Reread comes before the first report, and says which that is.
+func (t *Tracker) Reread(first uint64) {
+	t.owners = map[hitKey][]*finding{}
+	for _, f := range t.all {
+		for _, m := range f.departed {
+			if m.key.seq(f.through) >= first {
+				t.owners[m.key] = append(t.owners[m.key], f)
 			}
 		}
 	}
-	if best != nil {
-		changed := best.Changed
-		e.inherited = true
-		b.give(e, best)
-		best.Changed = changed
-	}
-	return e.inherited
 }
 
-// hasCounted goes by a hit's report, time and path, unless the finding lists it.
-func (f *finding) hasCounted(e *entry) bool {
-	was := f.inherited
-	if was.flips != nil && !e.inherited {
-		return was.flips[flipKey(e)]
+// FlipsThrough returns the last report, up to the given one, whose flips are all in published findings.
+func (t *Tracker) FlipsThrough(seq uint64) uint64 {
+	for _, h := range t.loose {
+		if h.Kind == api.Corruption && h.Owner == 0 {
+			seq = min(seq, h.Seq-1)
+		}
 	}
-	onPath := !e.hasPath() || len(f.where.Links) == 0 || crossing(&e.Path, f.where.Links) > 0
-	lacks := func(flip api.Flip) bool {
-		flip.Count = 0
-		return f.past.flips[flip] == 0
+	for _, f := range t.all {
+		if f.kind == api.Corruption && f.unsent != 0 && len(f.hits) > 0 {
+			seq = min(seq, f.unsent-1)
+		}
 	}
-	return e.Seq <= was.through && was.during.Widen(interval.Grain).Holds(e.At) && onPath &&
-		!slices.ContainsFunc(e.Flips, lacks)
+	return seq
 }
 
-// flipsWait reports whether a finding's new flips have held back the settled reports for long enough.
-func (b *Book) flipsWait(f *finding) bool {
-	return f.kind == api.Corruption && f.Changed && b.now.Sub(f.SentAt) >= publish.CloseAfter
+// slipping reports whether a finding has unpublished hits that a new leader would soon not read again.
+// A storm's finding is costly to publish, so it also counts on the reports of ReplayLeast being read.
+func (f *finding) slipping(p *publish.Publisher) bool {
+	const storm = 1000
+	return f.Changed && f.shown != nil && p.Seq > f.shown.Through+seam.ReplayReports/2 && (len(f.hits) < storm || p.Now.Sub(f.SentAt) > seam.ReplayLeast/2)
 }
 
-// Settled returns the last report, up to the given one, whose flips are all in the findings that Step has returned.
-func (b *Book) Settled(seq uint64) uint64 {
-	b.unsaved = slices.DeleteFunc(b.unsaved, func(e *entry) bool {
-		return e.saved || e.State == row.TakenBack || b.entries[e.Hit] == nil
-	})
-	for _, e := range b.unsaved {
-		seq = min(seq, e.Seq-1)
+// reclaim gives a hit that is read again back to the finding that has counted it, so that it does not count twice.
+func (t *Tracker) reclaim(h *pool.Hit) bool {
+	f := t.listedOwner(h)
+	if f == nil {
+		f = t.likelyOwner(h)
 	}
-	b.settled = max(b.settled, seq)
-	return b.settled
+	switch {
+	case f == nil:
+		return false
+	case f.sealed, len(f.links) > 0 && !h.Mapped(): // a load has changed its way since
+		if h.Counted = true; !h.Mapped() && t.Fabric != nil {
+			t.noteRacks(f, h)
+			t.noteWay(f, h)
+		}
+	default:
+		changed, unsent := f.Changed, f.unsent
+		f.past.add(h, -1)
+		f.stale = true
+		t.give(h, f)
+		f.Changed, f.unsent, f.reclaimed = changed, unsent, append(f.reclaimed, keyOf(h))
+	}
+	return true
+}
+
+func (t *Tracker) listedOwner(h *pool.Hit) *finding {
+	if len(t.owners) == 0 {
+		return nil
+	}
+	key := keyOf(h)
+	owners := t.owners[key]
+	if len(owners) == 0 {
+		return nil
+	}
+	if t.owners[key] = owners[1:]; len(owners) == 1 {
+		delete(t.owners, key)
+	}
+	return t.byNumber[owners[0].number]
+}
+
+// likelyOwner goes by a hit's time and path, among the findings that do not list theirs.
+func (t *Tracker) likelyOwner(h *pool.Hit) (best *finding) {
+	const unsure = 1e-4
+	var most float64
+	for _, f := range t.unlisted {
+		if f.settled || h.Seq > f.through || f.kind != h.Kind || !interval.Of(f.shown.From, f.shown.Until).Widen(interval.Grain).Holds(h.At) ||
+			f.past.trains < h.Count() || !f.past.holds(h) {
+			continue
+		}
+		p := unsure
+		if len(f.links) > 0 && h.Mapped() {
+			if p = float64(t.crosses(&f.place, h.Route)); h.Class() != infer.Few || h.Kind != api.Loss { // routes may have moved before its trace
+				p = max(p, unsure*float64(t.crosses(&f.place, h.Route.Untraced())))
+			}
+		}
+		if p *= max(f.perProbe, t.Critical); p > most {
+			best, most = f, p
+		}
+	}
+	return best
+}
+
+// trimDeparted forgets the departed hits that are back in the pool, or that no leader will read again.
+func (f *finding) trimDeparted(saved api.Instant) {
+	if len(f.reclaimed) > 0 {
+		slices.SortFunc(f.departed, func(a, b mention) int { return cmp.Compare(a.key, b.key) })
+		slices.Sort(f.reclaimed)
+		back := f.reclaimed
+		f.departed = slices.DeleteFunc(f.departed, func(m mention) bool {
+			i, found := slices.BinarySearch(back, m.key)
+			if found {
+				back = back[i+1:]
+			}
+			return found
+		})
+	}
+	if f.departed, f.reclaimed = slices.DeleteFunc(f.departed, func(m mention) bool { return m.old(saved) }), nil; len(f.departed) == 0 {
+		f.departed = nil
+	}
 }

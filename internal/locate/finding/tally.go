@@ -9,66 +9,28 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/pool"
 	"dropsight/internal/locate/publish"
 )
+
+// A tally sums up hits.
+type tally struct {
+	during         interval.Interval // empty without trains
+	trains, harmed int
+	pending        api.Pending // the part of those
+	whole          int         // trains of which nothing arrived
+	delay          time.Duration
+	classes        uint64
+	flips          map[api.Flip]int // by the flip with no Count
+	bars           map[int64]int    // probes harmed, by the time in units of barWidth
+	barWidth       time.Duration
+	extent         publish.Extent
+}
 
 const (
 	maxBars  = 60
 	maxFlips = 2 * 8 * 9216 // different ones in a finding: each bit of a jumbo frame, either way
 )
-
-// A summary is the little about some hits that a finding's state depends on.
-type summary struct {
-	during         interval.Interval
-	trains, harmed int
-	pending        api.Pending // the part of those
-	whole, faint   int         // trains of which nothing arrived, and all but a probe or two
-}
-
-func (s *summary) empty() bool       { return s.during == interval.Interval{} }
-func (s *summary) mostlyWhole() bool { return 2*s.whole > s.trains }
-
-// shareLike returns about what share of the trains were harmed as badly as a hit's.
-func (s *summary) shareLike(e *entry) float64 {
-	like := s.trains - s.whole - s.faint
-	if e.Whole() {
-		like = s.whole
-	} else if e.faint() {
-		like = s.faint
-	}
-	return (float64(like) + 0.1) / (float64(s.trains) + 0.1)
-}
-
-func (s *summary) hasLike(e *entry) bool { return s.shareLike(e) >= 0.05 }
-
-func (s *summary) add(e *entry) {
-	if e.inherited {
-		return
-	}
-	if s.empty() {
-		s.during = e.during()
-	}
-	s.during, s.trains, s.harmed = s.during.Join(e.during()), s.trains+e.trains(), s.harmed+e.Harmed
-	if e.Whole() {
-		s.whole += e.trains()
-	} else if e.faint() {
-		s.faint += e.trains()
-	}
-	if e.pending() {
-		s.pending.Hits, s.pending.Harmed = s.pending.Hits+e.trains(), s.pending.Harmed+e.Harmed
-	}
-}
-
-// A tally is all that a finding says of its hits once they are gone.
-type tally struct {
-	summary
-	delay    time.Duration // the sum over the trains
-	classes  uint64
-	flips    map[api.Flip]int // by the flip with no Count
-	bars     map[int64]int    // probes harmed, by the time in units of barWidth
-	barWidth time.Duration
-	extent   publish.Extent
-}
 
 func (t *tally) clone() tally {
 	c := *t
@@ -76,31 +38,51 @@ func (t *tally) clone() tally {
 	return c
 }
 
-func (t *tally) add(e *entry) {
-	if e.inherited {
+// add counts a hit, or with sign -1 takes it out again.
+func (t *tally) add(h *pool.Hit, sign int) {
+	if sign > 0 {
+		if t.trains <= 0 {
+			t.during = h.During()
+		}
+		t.during, t.classes = t.during.Join(h.During()), t.classes|1<<(h.DSCP%64)
+	}
+	if h.Counted {
 		return
 	}
-	t.summary.add(e)
-	t.delay += time.Duration(e.trains()) * e.Delay
-	t.classes |= 1 << (e.DSCP % 64)
-	t.chart(e.At, e.Harmed)
-	t.extent.Add(&e.Hit.Hit, e.trains())
-	if !e.pending() {
-		t.addFlips(e.Flips)
+	trains := sign * h.Count()
+	t.trains, t.harmed, t.delay = max(t.trains+trains, 0), max(t.harmed+sign*h.Harmed, 0), t.delay+time.Duration(trains)*h.Delay
+	if h.Whole() {
+		t.whole = max(t.whole+trains, 0)
+	}
+	if h.Pending() {
+		t.pending.Hits, t.pending.Harmed = t.pending.Hits+trains, t.pending.Harmed+h.Harmed
+	}
+	for _, flip := range h.Flips {
+		t.addFlip(flip, sign)
+	}
+	t.chart(h.At, sign*h.Harmed)
+	t.extent.Add(&h.Hit, trains)
+}
+
+func (t *tally) addFlip(flip api.Flip, sign int) {
+	if t.flips == nil {
+		t.flips = map[api.Flip]int{}
+	}
+	n := flip.Count
+	if flip.Count = 0; len(t.flips) < maxFlips || t.flips[flip] > 0 {
+		if t.flips[flip] += sign * n; t.flips[flip] <= 0 {
+			delete(t.flips, flip)
+		}
 	}
 }
 
-func (t *tally) addFlips(flips []api.Flip) {
-	for _, flip := range flips {
-		if t.flips == nil {
-			t.flips = map[api.Flip]int{}
-		}
+// holds reports whether the tally has all of a hit's flips.
+func (t *tally) holds(h *pool.Hit) bool {
+	return !slices.ContainsFunc(h.Flips, func(flip api.Flip) bool {
 		n := flip.Count
 		flip.Count = 0
-		if len(t.flips) < maxFlips || t.flips[flip] > 0 {
-			t.flips[flip] += n
-		}
-	}
+		return t.flips[flip] < n
+	})
 }
 
 func (t *tally) chart(at api.Instant, harmed int) {
@@ -117,31 +99,28 @@ func (t *tally) chart(at api.Instant, harmed int) {
 	t.bars[int64(at)/t.barWidth.Microseconds()] += harmed
 }
 
-// timeline returns the bars from a fault's start on. Hits from before that go into the first.
 func (t *tally) timeline(from api.Instant) (bars []api.Moment) {
 	if t.bars == nil {
 		return nil
 	}
 	width := t.barWidth.Microseconds()
 	for i := int64(t.during.From) / width; i <= int64(t.during.Until)/width && len(bars) <= maxBars; i++ {
-		if len(bars) > 0 && i*width <= int64(from) {
-			bars[0].Harmed += t.bars[i]
-		} else {
-			bars = append(bars, api.Moment{OffsetMS: max(i*width-int64(from), 0) / 1000, Harmed: t.bars[i]})
+		if len(bars) > 0 && i*width <= int64(from) { // hits from before the fault's start go into its first bar
+			bars[0].Harmed += max(t.bars[i], 0)
+			continue
 		}
+		bars = append(bars, api.Moment{OffsetMS: max(i*width-int64(from), 0) / 1000, Harmed: max(t.bars[i], 0)})
 	}
 	return bars
 }
 
-// flipList returns the flips, the commonest first.
 func (t *tally) flipList() (flips []api.Flip) {
 	for flip, n := range t.flips {
 		flip.Count = n
 		flips = append(flips, flip)
 	}
 	slices.SortFunc(flips, func(a, b api.Flip) int {
-		return cmp.Or(b.Count-a.Count, cmp.Compare(a.Layer, b.Layer), a.Offset-b.Offset,
-			cmp.Compare(a.Bit, b.Bit), cmp.Compare(a.Value, b.Value))
+		return cmp.Or(b.Count-a.Count, cmp.Compare(a.Layer, b.Layer), a.Offset-b.Offset, cmp.Compare(a.Bit, b.Bit), cmp.Compare(a.Value, b.Value))
 	})
 	return flips
 }
@@ -151,4 +130,27 @@ func (t *tally) classList() (classes []int) {
 		classes = append(classes, bits.TrailingZeros64(set))
 	}
 	return classes
+}
+
+// hole reports whether most of the trains were lost whole.
+func (t *tally) hole() bool { return 2*t.whole > t.trains }
+
+// tallyOf returns the tally of a published finding, less its warnings.
+func tallyOf(f *api.Finding) tally {
+	t := tally{during: interval.Of(f.From, f.Until), trains: f.Hits - f.Pending.Hits, harmed: f.Harmed - f.Pending.Harmed}
+	t.delay = time.Duration(f.DelayMS * float64(t.trains) * float64(time.Millisecond))
+	t.extent = publish.ExtentOf(f)
+	if len(f.Unreachable) > 0 {
+		t.whole = t.trains
+	}
+	for _, dscp := range f.Classes {
+		t.classes |= 1 << (uint(dscp) % 64)
+	}
+	for _, flip := range f.AllFlips() {
+		t.addFlip(flip, 1)
+	}
+	for _, bar := range f.Timeline {
+		t.chart(f.From.Add(time.Duration(bar.OffsetMS+1)*time.Millisecond), bar.Harmed)
+	}
+	return t
 }

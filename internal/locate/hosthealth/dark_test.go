@@ -12,7 +12,7 @@ func TestOnlyARackThatIsDarkWithItsSwitchPages(t *testing.T) {
 	const start = api.Instant(1e9)
 	for name, meanwhile := range map[string]func(*Hosts, api.Instant){
 		"dark":                 func(*Hosts, api.Instant) {},
-		"the switch answers":   func(hs *Hosts, _ api.Instant) { hs.Traced("b", true, start.Add(time.Second)) },
+		"the switch answers":   func(hs *Hosts, now api.Instant) { hs.Traced("b", true, now.Add(-15*time.Second)) },
 		"a rack-mate reports":  func(hs *Hosts, now api.Instant) { hs.Heartbeat("b", &api.Heartbeat{Run: 1}, now) },
 		"peers get its probes": func(hs *Hosts, now api.Instant) { hs.Probing("b", now) },
 	} {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"dropsight/internal/api"
 	"dropsight/internal/locate/interval"
@@ -32,9 +33,9 @@ func (hs *Hosts) Due(p *publish.Publisher) (findings []api.Finding) {
 				f.Checkpoint = []byte(e.host.absence())
 			}
 			if e.dark {
-				f.Severity = api.Critical
+				f.Severity, f.DarkRacks = api.Critical, slices.Clone(e.racks)
 			}
-			f.Continues = e.continues
+			f.Continues, f.Harmed, f.LossRate = e.continues, e.loss.probes, e.loss.rate(e.Interval, state)
 			findings = append(findings, f)
 		}
 		e.listed = state == api.Open || e.Changed
@@ -57,6 +58,7 @@ var explanations = map[api.Cause]string{
 	api.ClockJump:     "The host's clock was stepped",
 	api.Overload:      "The host dropped probes as they arrived",
 	api.SendDrops:     "The host dropped probes on their way out",
+	api.DoubtfulLoss:  "Probes were lost, and either the host or the network may have dropped them",
 	api.InterfaceDown: "The host's interface was down",
 	api.HostRoute:     "The host's routes keep probes from reaching some peers",
 	api.SmallMTU:      "The host's MTU is below the fleet's, so it gets no long packets",
@@ -86,7 +88,7 @@ func (e *episode) why(now api.Instant) string {
 	}
 	if e.dark {
 		text += ". Its whole rack fell silent, and traces no longer reached its switch, as after a loss of power. " +
-			"This stands for all racks that did so at that time"
+			"This stands for all racks that did so at that time" + switchesOf(e.racks)
 	}
 	if e.host.retired {
 		text += ". The host has left the topology"
@@ -94,14 +96,31 @@ func (e *episode) why(now api.Instant) string {
 	return text + "."
 }
 
+// switchesOf names the first few switches of some racks, as the end of a sentence.
+func switchesOf(racks []api.DarkRack) string {
+	const mostNamed = 8
+	var names []string
+	for _, rack := range racks {
+		names = append(names, rack.Switches...)
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	if len(names) > mostNamed {
+		names = append(names[:mostNamed], fmt.Sprintf("and %d more", len(names)-mostNamed))
+	}
+	return ": " + strings.Join(names, ", ")
+}
+
 // Restore takes over a finding about a host from a former leader.
 func (hs *Hosts) Restore(f *api.Finding) {
 	h := hs.host(f.Host)
 	v := interval.Of(f.From, f.Until)
 	e := &episode{Record: publish.RecordOf(f), Interval: v, last: v, host: h, cause: f.Cause, times: 1, reports: f.Reports, through: f.Through}
+	e.loss = restoredLoss(f)
 	h.episodes, e.inherited, e.continues = append(h.episodes, e), true, f.Continues
 	if f.Severity == api.Critical {
-		e.dark, hs.paged = true, append(hs.paged, e)
+		e.dark, e.racks, hs.paged = true, slices.Clone(f.DarkRacks), append(hs.paged, e)
 	}
 	if f.State != api.Open {
 		return

@@ -49,7 +49,7 @@ func (hs *Hosts) Heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 	if wasAway {
 		h.away.Until, h.away.last.Until = now, now
 		hs.touch(h.away)
-		h.away = nil
+		h.away, h.dark.skipped = nil, 0
 	}
 	// The run may be from a replayed report, and a former leader may have seen this restart already.
 	seen := h.heard == 0 && !wasAway && h.episode(func(e *episode) bool { return e.cause == api.Restarted && e.Until >= h.lastReport }) != nil

@@ -15,6 +15,8 @@ import (
 type Hosts struct {
 	// Mates returns the hosts of a host's rack. It is nil without a topology.
 	Mates func(host string) []string
+	// Switches returns those that a host is cabled to. It is nil without a topology.
+	Switches func(host string) []string
 
 	byName map[string]*host
 	all    []*host
@@ -76,8 +78,10 @@ type episode struct {
 	last    interval.Interval // the latest of those times
 	reports []uint64
 	through uint64 // the last report that a former leader took into account
+	loss    doubtfulLoss
 	listed  bool
-	dark    bool // it pages for racks that have gone dark, so no other trouble joins it
+	dark    bool           // it pages for racks that have gone dark, so no other trouble joins it
+	racks   []api.DarkRack // those racks
 
 	inherited bool   // from a former leader
 	continues string // as an older release saved it
@@ -124,8 +128,11 @@ func (hs *Hosts) Report(r *api.SavedReport) {
 			h.told = runStart{r.ID.Run, v}
 			v = h.told.with(h.met)
 		}
-		if !folded {
-			hs.add(h, ev.Cause, v, ev.Detail, r.Seq)
+		if folded {
+			continue
+		}
+		if e := hs.add(h, ev.Cause, v, ev.Detail, r.Seq); ev.Lost > 0 && !e.counted(r.Seq) {
+			e.loss.add(ev)
 		}
 	}
 }
@@ -168,7 +175,7 @@ func (hs *Hosts) add(h *host, cause api.Cause, v interval.Interval, detail strin
 		e = &episode{host: h, cause: cause, Interval: v}
 		h.episodes = keep(h.episodes, e)
 	}
-	if seq != 0 && seq <= e.through {
+	if e.counted(seq) {
 		return e
 	}
 	if e.times == 0 || !e.last.Widen(time.Second).Meets(v) {
@@ -184,6 +191,9 @@ func (hs *Hosts) add(h *host, cause api.Cause, v interval.Interval, detail strin
 	hs.touch(e)
 	return e
 }
+
+// counted reports whether a former leader has taken a report into account.
+func (e *episode) counted(seq uint64) bool { return seq != 0 && seq <= e.through }
 
 func (hs *Hosts) touch(e *episode) {
 	if e.Changed = true; !e.listed {

@@ -42,13 +42,12 @@ func RecordOf(f *api.Finding) Record {
 
 // A Publisher is the leader's side of one step.
 type Publisher struct {
-	Now    api.Instant
-	Wall   time.Time
-	Lag    time.Duration // of those two behind the present
-	Seq    uint64        // of the last report
-	Saved  api.Instant   // of that report
-	Began  api.Instant   // this leader's first step
-	NoHarm bool          // findings of that kind cannot be saved
+	Now   api.Instant
+	Wall  time.Time
+	Lag   time.Duration // of those two behind the present
+	Seq   uint64        // of the last report
+	Saved api.Instant   // of that report
+	Began api.Instant   // this leader's first step
 
 	opened int
 }

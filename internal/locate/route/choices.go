@@ -18,6 +18,11 @@ func (f *Fabric) Through(d topology.DeviceID, r Route) float32 {
 	return f.Crosses(Site{Kind: Switch, Device: d}, r)
 }
 
+// Enters returns the chance that a way leads from another switch into one. It needs no hosts.
+func (f *Fabric) Enters(d topology.DeviceID, w *Way) float32 {
+	return min(f.trunkP(Site{Kind: Switch, Device: d}, w), 1)
+}
+
 // Choices returns those of a traced route, in order.
 func (f *Fabric) Choices(r Route) (choices []Choice) {
 	passed := make([]hop, r.Way.Switches)

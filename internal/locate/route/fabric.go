@@ -4,6 +4,7 @@
 package route
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
@@ -24,6 +25,23 @@ type End struct {
 	Up   []topology.LinkID // it receives on their reverses
 
 	handover *handover // as traces have shown
+}
+
+// An attachment is an end's only cable. Its links are -1 if the end has several.
+type attachment struct {
+	up, down   topology.LinkID
+	host, leaf topology.DeviceID
+}
+
+// near reports whether a site may have a link by which the end sends or receives.
+func (a *attachment) near(s Site) bool {
+	if a.up < 0 {
+		return true
+	}
+	if s.Kind <= Cable {
+		return s.Link == a.up || s.Link == a.down
+	}
+	return s.Device == a.host || s.Device == a.leaf
 }
 
 // A Rack is the ends of one address family that hang off the same switches.
@@ -49,16 +67,18 @@ type Fabric struct {
 	ends         map[netip.Addr]EndID
 	index        []int32   // by device: its place in Switches
 	weights      []float32 // by link: its part of its ECMP group, where 1 is an even part
-	priors       map[[2]int32]*Way
-	cached       int // links in priors
+	priors       priors
 	groups       [][]topology.LinkID
 	groupNumbers map[string]int32
-	endsOf       [][]EndID                   // by device
-	soleLinks    [][2]topology.LinkID        // by end: its link up and down, or -1 if it has several
-	joins        [][2]topology.DeviceID      // by link: From and To, packed closer than in Links
-	tags         [][2]api.PortTag            // by link: of the port that it leads into, as PORT and as PORT@SWITCH
-	idle         []EndID                     // bonded ends that have a leg which carries nothing
-	handedOver   map[topology.LinkID][]EndID // whose handovers have ever had the link
+	endsOf       [][]EndID                                   // by device
+	attached     []attachment                                // by end
+	atHost       []bool                                      // by link
+	slopes       []slope                                     // by link
+	joins        [][2]topology.DeviceID                      // by link: From and To, packed closer than in Links
+	tags         [][4]api.PortTag                            // by link: of the port that it leads into, as portTags gives them
+	idle         []EndID                                     // bonded ends that have a leg which carries nothing
+	handedOver   map[topology.LinkID][]EndID                 // whose handovers have ever had the link
+	members      [][Downwards - Switch + 1][]topology.LinkID // by device and kind of site; nil until needed
 	replies      replies
 	weighing
 	walker walker
@@ -68,7 +88,7 @@ type Fabric struct {
 func New(t *topology.Topology) *Fabric {
 	f := &Fabric{
 		Topology: t, ends: map[netip.Addr]EndID{}, index: make([]int32, len(t.Devices)),
-		weights: slices.Repeat([]float32{1}, len(t.Links)), priors: map[[2]int32]*Way{},
+		weights:      slices.Repeat([]float32{1}, len(t.Links)),
 		groupNumbers: map[string]int32{}, endsOf: make([][]EndID, len(t.Devices)), handedOver: map[topology.LinkID][]EndID{},
 	}
 	racks := map[string]int32{}
@@ -84,8 +104,11 @@ func New(t *topology.Topology) *Fabric {
 	}
 	for _, l := range t.Links {
 		f.joins = append(f.joins, [2]topology.DeviceID{l.From, l.To})
-		f.tags = append(f.tags, [2]api.PortTag{api.TagOf(l.ToPort), api.TagOf(l.ToPort + "@" + t.Devices[l.To].Name)})
+		f.slopes = append(f.slopes, slope(cmp.Compare(t.Devices[l.To].Tier, t.Devices[l.From].Tier)))
+		f.atHost = append(f.atHost, t.Devices[l.From].Host || t.Devices[l.To].Host)
+		f.tags = append(f.tags, portTags(l.ToPort, t.Devices[l.To].Name))
 	}
+	f.members = make([][Downwards - Switch + 1][]topology.LinkID, len(t.Devices))
 	f.replies = newReplies(t)
 	f.walker = walker{forward: make([]float64, len(t.Devices)), backward: make([]float64, len(t.Devices))}
 	return f
@@ -109,11 +132,11 @@ func (f *Fabric) addEnd(e End, racks map[string]int32) {
 		rack = int32(len(f.Racks))
 		racks[key], f.Racks = rack, append(f.Racks, Rack{Switches: switches})
 	}
-	id, sole := EndID(len(f.Ends)), [2]topology.LinkID{-1, -1}
+	id, sole := EndID(len(f.Ends)), attachment{up: -1, down: -1}
 	if len(e.Up) == 1 {
-		sole = [2]topology.LinkID{e.Up[0], f.Links[e.Up[0]].Reverse}
+		sole = attachment{e.Up[0], f.Links[e.Up[0]].Reverse, e.Host, switches[0]}
 	}
-	f.soleLinks = append(f.soleLinks, sole)
+	f.attached = append(f.attached, sole)
 	e.Rack, f.ends[e.Addr], f.endsOf[e.Host] = rack, id, append(f.endsOf[e.Host], id)
 	f.Ends, f.Racks[rack].Ends = append(f.Ends, e), append(f.Racks[rack].Ends, id)
 }

@@ -81,11 +81,11 @@ func (x *Index) Near(routes []int32, s Site) []int32 {
 		mark(i)
 	}
 	var trunks []topology.LinkID
-	for _, l := range f.Members(s) {
-		for _, end := range f.EndsOf(f.Links[l].From) {
+	for _, l := range f.LinksOf(s) {
+		for _, end := range f.EndsOf(f.joins[l][0]) {
 			x.bySrc.each(int32(end), mark)
 		}
-		for _, end := range f.EndsOf(f.Links[l].To) {
+		for _, end := range f.EndsOf(f.joins[l][1]) {
 			x.byDst.each(int32(end), mark)
 		}
 		for _, end := range f.IdleBeyond(l) {

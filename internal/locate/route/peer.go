@@ -38,9 +38,7 @@ func (f *Fabric) across(d topology.DeviceID, rack int32) []topology.LinkID {
 	})
 }
 
-func (f *Fabric) sideways(l topology.LinkID) bool {
-	return f.Devices[f.Links[l].From].Tier == f.Devices[f.Links[l].To].Tier
-}
+func (f *Fabric) sideways(l topology.LinkID) bool { return f.slopes[l] == level }
 
 // LearnDetour takes note of the peer, gateway, standby leaf or chassis shown by a trace that cannot have straddled a route change.
 // It reports whether the routes have changed, in which case the trace must be laid again.
@@ -141,4 +139,14 @@ func (f *Fabric) crossPeerLinks(w *Way, total float64) {
 			}
 		}
 	}
+}
+
+// endsWays reports whether a switch is a rack's own, or its peer.
+func (f *Fabric) endsWays(d topology.DeviceID) bool {
+	for rack := range int32(len(f.Racks)) {
+		if slices.Contains(f.Racks[rack].Switches, d) || f.isPeer(d, rack) {
+			return true
+		}
+	}
+	return false
 }

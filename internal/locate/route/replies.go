@@ -15,13 +15,28 @@ type replies struct {
 	tierSize, tierCount []int
 	// Answers from the port by which the probe came in, and from another, where the switch had a choice.
 	ingress, other int
-	wasOther       []bool // by device
+	habits         []habit // by device
 	// extra has, for each tier of chassis, the most TTLs beyond the first that one has taken.
 	extra map[int]int
 }
 
+// A habit is what one switch's own answers have shown of the port that it answers from.
+type habit struct {
+	ingress int  // answers from the port by which the probe came in, where it had a choice of neighbours
+	other   bool // it has answered from a port that faces another neighbour
+	names   bool // it has named the port by which the probe came in
+	// What a fault on one of its parallel cables showed, if anything.
+	harmFollowed, harmStrayed bool
+}
+
+// enoughAnswers from the ingress port do not come by chance.
+const enoughAnswers = 20
+
+// proven reports whether the switch itself has shown that it answers from the ingress port.
+func (h habit) proven() bool { return !h.other && (h.ingress >= enoughAnswers || h.harmFollowed) }
+
 func newReplies(t *topology.Topology) replies {
-	r := replies{devices: t.Devices, count: make([]int, len(t.Devices)), wasOther: make([]bool, len(t.Devices)), extra: map[int]int{}}
+	r := replies{devices: t.Devices, count: make([]int, len(t.Devices)), habits: make([]habit, len(t.Devices)), extra: map[int]int{}}
 	for _, d := range t.Devices {
 		for len(r.tierSize) <= d.Tier {
 			r.tierSize, r.tierCount = append(r.tierSize, 0), append(r.tierCount, 0)
@@ -40,13 +55,32 @@ func (r *replies) mute(d topology.DeviceID) bool {
 	return r.count[d] == 0 && r.tierCount[tier] >= often*r.tierSize[tier]
 }
 
-// fromIngress reports whether a switch's answer shows which of several parallel cables the probe came by.
+// fromIngress reports whether a switch's answer is taken to show which of several parallel cables the probe came by.
 // A switch that answers from the port by which its reply leaves would show a cable at random.
-func (r *replies) fromIngress(d topology.DeviceID) bool { return !r.wasOther[d] && r.confirm() }
+// The habit of other switches only makes it a guess worth testing: see Guessed.
+func (r *replies) fromIngress(d topology.DeviceID) bool {
+	h := r.habits[d]
+	return h.proven() || !h.other && !h.harmStrayed && r.confirm()
+}
 
-func (r *replies) confirm() bool {
-	const enough = 20
-	return r.ingress >= enough*(r.other+1)
+func (r *replies) confirm() bool { return r.ingress >= enoughAnswers*(r.other+1) }
+
+// Guessed reports whether traces tell a link from its parallel cables only on a guess about
+// how its far switch answers.
+// A switch of the top tier has one neighbour on the way back, so its answers look alike from either port,
+// and only harm can tell.
+func (f *Fabric) Guessed(l topology.LinkID) bool {
+	to := f.Links[l].To
+	h := f.replies.habits[to]
+	return !h.proven() && !h.names && f.replies.fromIngress(to) && !f.HostLink(l) && len(f.Parallel(l)) > 1
+}
+
+// SettleGuess takes note of whether harm kept to the one of several parallel cables that a switch's answers showed.
+func (f *Fabric) SettleGuess(d topology.DeviceID, followed bool) {
+	f.replies.habits[d].harmFollowed, f.replies.habits[d].harmStrayed = followed, !followed
+	if !followed {
+		f.forgetPriors()
+	}
 }
 
 // Twins is the topology's, but for a parallel cable that the answers at its far end tell from the others.
@@ -62,8 +96,16 @@ func (f *Fabric) Twins(l topology.LinkID) []topology.LinkID {
 // Probes with different TTLs then take one path.
 func (f *Fabric) ConfirmsHops() bool { return f.replies.confirm() }
 
+// HasUnknownPort reports whether only traces have shown a link, and not the name of one of its ports.
+func (f *Fabric) HasUnknownPort(l topology.LinkID) bool {
+	return topology.PortIsUnknown(f.Links[l].FromPort) || topology.PortIsUnknown(f.Links[l].ToPort)
+}
+
 // Assumption says what naming a link by its ports takes on trust. It is empty if switches' answers would show a swapped cable.
 func (f *Fabric) Assumption(l topology.LinkID) string {
+	if f.HasUnknownPort(l) {
+		return "A port is unknown, since traces show this cable and no topology file has it."
+	}
 	if f.ConfirmsHops() && !f.HostLink(l) {
 		return ""
 	}
@@ -85,12 +127,15 @@ func (f *Fabric) Sampled(path *api.Path) {
 
 // Learn takes note of who answered a trace that fits the topology, and from which port.
 func (f *Fabric) Learn(t Trace, path *api.Path) {
-	for _, a := range path.Hops {
+	for i, a := range path.Hops {
 		d, known := f.Owner(a)
 		if !known || f.Devices[d].Host {
 			continue
 		}
 		f.replies.count[d]++
+		if _, named := f.tagged(d, path.Port(i)); named {
+			f.replies.habits[d].names = true
+		}
 		out, ok := f.PortLink(a)
 		if !ok || f.HostLink(out) {
 			continue
@@ -101,9 +146,10 @@ func (f *Fabric) Learn(t Trace, path *api.Path) {
 		}
 		if p := f.BundleP(t.Way, f.Links[out].Reverse); p >= Certain {
 			f.replies.ingress++
+			f.replies.habits[d].ingress++
 		} else if p == 0 {
 			f.replies.other++
-			f.replies.wasOther[d] = true
+			f.replies.habits[d].other = true
 		}
 	}
 }

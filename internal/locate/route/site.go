@@ -7,8 +7,8 @@ import (
 	"dropsight/internal/topology"
 )
 
-// Kind is the sort of a Site.
-type Kind uint8
+// Kind is the sort of a Site. It and By are as wide as the other fields, so a Site has no padding and hashes quickly.
+type Kind int32
 
 // The kinds of site. The last four are the sides of a switch. A link within a tier, such as a peer link, is on none.
 const (
@@ -37,7 +37,7 @@ type Scope struct {
 }
 
 // By is what a Scope selects by.
-type By uint8
+type By int32
 
 // What a Scope may select by.
 const (
@@ -68,7 +68,10 @@ func (f *Fabric) CableSite(l topology.LinkID) Site {
 }
 
 // Members returns the links of a site. Everywhere has none.
-func (f *Fabric) Members(s Site) (links []topology.LinkID) {
+func (f *Fabric) Members(s Site) []topology.LinkID { return slices.Clone(f.LinksOf(s)) }
+
+// LinksOf is Members without the copy. Callers must not change them.
+func (f *Fabric) LinksOf(s Site) []topology.LinkID {
 	switch s.Kind {
 	case Link:
 		return []topology.LinkID{s.Link}
@@ -77,30 +80,39 @@ func (f *Fabric) Members(s Site) (links []topology.LinkID) {
 	case Everywhere:
 		return nil
 	}
-	d := &f.Devices[s.Device]
-	return slices.DeleteFunc(slices.Concat(d.In, d.Out), func(l topology.LinkID) bool { return !f.Has(s, l) })
+	links := &f.members[s.Device][s.Kind-Switch]
+	if d := &f.Devices[s.Device]; *links == nil {
+		all := append(append([]topology.LinkID{}, d.In...), d.Out...)
+		*links = slices.DeleteFunc(all, func(l topology.LinkID) bool { return !f.Has(s, l) })
+	}
+	return *links
 }
 
 // Has reports whether l is one of a site's links.
 func (f *Fabric) Has(s Site, l topology.LinkID) bool {
-	link := &f.Links[l]
-	switch s.Kind {
+	switch from, to := f.joins[l][0], f.joins[l][1]; s.Kind {
 	case Link:
 		return l == s.Link
 	case Cable:
-		return l == s.Link || link.Reverse == s.Link
+		return l == s.Link || f.Links[l].Reverse == s.Link
 	case Switch:
-		if f.Devices[s.Device].Host {
-			return link.From == s.Device
-		}
-		return link.To == s.Device
-	case FromBelow, FromAbove:
-		return link.To == s.Device && f.rises(link) == (s.Kind == FromBelow) && !f.sideways(l)
-	case Upwards, Downwards:
-		return link.From == s.Device && f.rises(link) == (s.Kind == Upwards) && !f.sideways(l)
+		return to == s.Device && !f.Devices[to].Host || from == s.Device && f.Devices[from].Host
+	case FromBelow:
+		return to == s.Device && f.slopes[l] == rising
+	case FromAbove:
+		return to == s.Device && f.slopes[l] == falling
+	case Upwards:
+		return from == s.Device && f.slopes[l] == rising
+	case Downwards:
+		return from == s.Device && f.slopes[l] == falling
 	}
 	return false
 }
+
+// A slope says whether a link leads to a higher tier.
+type slope int8
+
+const falling, level, rising slope = -1, 0, 1
 
 func (f *Fabric) rises(l *topology.Link) bool { return f.Devices[l.To].Tier > f.Devices[l.From].Tier }
 
@@ -117,7 +129,7 @@ func (f *Fabric) Around(l topology.LinkID) (sites []Site) {
 		}
 		sites = append(sites, Site{Kind: Switch, Device: side.Device})
 		// A side of one link is that link, and a switch with only one side is that switch.
-		if n := len(f.Members(side)); n > 1 && n < len(f.Devices[side.Device].In) && !f.sideways(l) {
+		if n := len(f.LinksOf(side)); n > 1 && n < len(f.Devices[side.Device].In) && !f.sideways(l) {
 			sites = append(sites, side)
 		}
 	}
@@ -134,7 +146,7 @@ func (f *Fabric) Siblings(s Site) (sites []Site) {
 	if f.rises(link) {
 		side = Site{Kind: Upwards, Device: link.From}
 	}
-	for _, l := range f.Members(side) {
+	for _, l := range f.LinksOf(side) {
 		switch {
 		case l == s.Link || f.weights[l] == 0 || f.sideways(l):
 		case s.Kind == Cable:
@@ -147,14 +159,36 @@ func (f *Fabric) Siblings(s Site) (sites []Site) {
 }
 
 // Crosses returns the chance that a route crosses a site.
-func (f *Fabric) Crosses(s Site, r Route) (p float32) {
-	if s.Scope.By != All && r.Scope(s.Scope.By) != s.Scope {
-		return 0
+func (f *Fabric) Crosses(s Site, r Route) float32 {
+	if s.Kind == Everywhere || s.Scope.By != All {
+		return f.crossesRare(s, r)
 	}
-	if s.Kind == Everywhere {
+	return f.withEnds(f.trunkP(s, r.Way), s, r)
+}
+
+// crossesRare is Crosses for the whole fabric, and for a site with a scope.
+func (f *Fabric) crossesRare(s Site, r Route) float32 {
+	switch {
+	case s.Scope.By != All && r.Scope(s.Scope.By) != s.Scope:
+		return 0
+	case s.Kind == Everywhere:
 		return f.Length(r.Way.Switches)
 	}
-	p = f.trunkP(s, r.Way)
+	return f.withEnds(f.trunkP(s, r.Way), s, r)
+}
+
+// withEnds adds a route's first and last links to the chance that its way crosses a site.
+func (f *Fabric) withEnds(p float32, s Site, r Route) float32 {
+	switch {
+	case f.attached[r.Src].near(s) || f.attached[r.Dst].near(s):
+		return f.withHostLinks(p, s, r)
+	case s.Kind > Cable && p > 1:
+		return 1
+	}
+	return p
+}
+
+func (f *Fabric) withHostLinks(p float32, s Site, r Route) float32 {
 	if s.Kind <= Cable && !f.HostLink(s.Link) && (len(f.idle) == 0 || !f.sideways(s.Link)) && !f.hasStandby(r.Dst) {
 		return p
 	}
@@ -194,12 +228,15 @@ func (f *Fabric) trunkP(s Site, w *Way) (p float32) {
 	case Cable:
 		return w.P(s.Link) + w.P(f.Links[s.Link].Reverse)
 	}
+	if w.lacks.devices&bitOf(s.Device) != 0 {
+		return 0
+	}
 	if w.asked == s {
 		return w.answer
 	}
 	links := w.Links
 	// A way that goes on from a switch says in a few links, which lie together, what it takes all of them to show otherwise.
-	if !w.Narrow() && !f.Devices[s.Device].Host && f.Left(s.Device, w.To) > 0 && f.Left(s.Device, w.From) > 0 {
+	if !w.Narrow() && f.isBetween(s.Device, w.From, w.To) {
 		if links = f.leaving(w, s.Device); s.Kind == Switch {
 			for _, c := range links {
 				p += c.P
@@ -216,6 +253,11 @@ func (f *Fabric) trunkP(s Site, w *Way) (p float32) {
 	}
 	w.asked, w.answer = s, p
 	return p
+}
+
+// isBetween reports whether a device is a switch, and of neither of two racks.
+func (f *Fabric) isBetween(d topology.DeviceID, from, to int32) bool {
+	return !f.Devices[d].Host && f.Left(d, to) > 0 && f.Left(d, from) > 0
 }
 
 // leaving returns a way's links out of a switch. Ids run by device.
@@ -239,7 +281,7 @@ func (f *Fabric) Each(r Route, visit func(l topology.LinkID, p float32)) {
 
 // HostLinks calls visit for the links at the two ends of a route, and those that lead around an idle one.
 func (f *Fabric) HostLinks(r Route, visit func(l topology.LinkID, p float32)) {
-	if up, down := f.soleLinks[r.Src][0], f.soleLinks[r.Dst][1]; up >= 0 && down >= 0 {
+	if up, down := f.attached[r.Src].up, f.attached[r.Dst].down; up >= 0 && down >= 0 {
 		visit(up, 1)
 		visit(down, 1)
 		return
@@ -279,4 +321,12 @@ func (f *Fabric) hostP(e *End, l topology.LinkID, chances []float32) float32 {
 		return chances[i] / parallel
 	}
 	return 0
+}
+
+// HostLink is as the topology's, from a table that is packed closer.
+func (f *Fabric) HostLink(l topology.LinkID) bool { return f.atHost[l] }
+
+// Joins returns the devices that a link leads from and to, from a table that is packed closer than Links.
+func (f *Fabric) Joins(l topology.LinkID) (from, to topology.DeviceID) {
+	return f.joins[l][0], f.joins[l][1]
 }

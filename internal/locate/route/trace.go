@@ -85,7 +85,7 @@ func (f *Fabric) Trace(tuple api.Tuple, path *api.Path) (t Trace, ok bool) {
 	if t.lastLeaf, t.handedOver = f.lastLeaves(t.Route, path); t.handedOver {
 		answers = answers[:min(len(answers), prior.Switches)]
 	}
-	for !f.align(&t, answers, path) {
+	for !f.align(&t, answers, path) && !f.alignPastLenient(&t, answers, path) {
 		last := len(answers) - 1
 		for !f.names(answers[last]) {
 			last--
@@ -168,6 +168,13 @@ func (f *Fabric) align(t *Trace, answers []netip.Addr, path *api.Path) bool {
 	}
 	t.Reached, t.Hidden, t.Stranger = reached, hidden, stranger
 	return true
+}
+
+// portTags returns the tags by which a reply may name a port: as itself or as its logical unit 0,
+// with or without its switch.
+func portTags(port, device string) [4]api.PortTag {
+	unit := port + ".0"
+	return [...]api.PortTag{api.TagOf(port), api.TagOf(port + "@" + device), api.TagOf(unit), api.TagOf(unit + "@" + device)}
 }
 
 // tagged returns the link into a switch's port, if just one of its cabled ports has that tag.

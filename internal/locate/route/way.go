@@ -15,6 +15,7 @@ const Certain = 0.95
 
 // A Way is where a train between two racks may have gone. Its chances never change.
 type Way struct {
+	lacks    filter
 	Version  int        // of the fabric's weights
 	From, To int32      // racks
 	Links    []Crossing // between switches, in order of id
@@ -28,6 +29,21 @@ type Way struct {
 	answer float32
 }
 
+// A filter has a bit for each hash that none of a way's links or switches has. A way is asked about hundreds of sites
+// and crosses few, so this answers most questions. The zero filter rules out nothing.
+type filter struct{ links, devices uint64 }
+
+func bitOf[ID ~int32](id ID) uint64 { return 1 << (uint32(id) * 0x9e3779b1 >> 26) }
+
+func (f *Fabric) filterOf(links []Crossing) filter {
+	var has filter
+	for _, c := range links {
+		has.links |= bitOf(c.Link)
+		has.devices |= bitOf(f.joins[c.Link][0]) | bitOf(f.joins[c.Link][1])
+	}
+	return filter{^has.links, ^has.devices}
+}
+
 // A Crossing is a link that a train may have crossed.
 type Crossing struct {
 	Link topology.LinkID
@@ -37,6 +53,9 @@ type Crossing struct {
 
 // P returns the chance that the way crosses a link between switches.
 func (w *Way) P(l topology.LinkID) float32 {
+	if w.lacks.links&bitOf(l) != 0 {
+		return 0
+	}
 	lo, hi := 0, len(w.Links)
 	for lo < hi {
 		if mid := (lo + hi) / 2; w.Links[mid].Link < l {
@@ -49,23 +68,6 @@ func (w *Way) P(l topology.LinkID) float32 {
 		return w.Links[lo].P
 	}
 	return 0
-}
-
-// Prior returns the way of a train that was not traced, or nil if no path joins the racks.
-func (f *Fabric) Prior(from, to int32) *Way {
-	const mostCached = 8 << 20
-	w, ok := f.priors[[2]int32{from, to}]
-	if !ok {
-		if f.cached > mostCached {
-			clear(f.priors)
-			f.cached = 0
-		}
-		if w = f.walk(from, to, nil); w != nil {
-			f.cached += len(w.Links)
-		}
-		f.priors[[2]int32{from, to}] = w
-	}
-	return w
 }
 
 // A hop is what a trace says about one place on the path.
@@ -146,6 +148,7 @@ func (f *Fabric) walk(from, to int32, hops []hop) *Way {
 		w.Links = append(w.Links, f.Hairpin(to)...)
 	}
 	slices.SortFunc(w.Links, func(a, b Crossing) int { return cmp.Compare(a.Link, b.Link) })
+	w.lacks = f.filterOf(w.Links)
 	return w
 }
 

@@ -27,13 +27,20 @@ func (f *Fabric) SetWeight(l topology.LinkID, weight float32) {
 	if f.weights[l] = weight; weight == 0 {
 		f.unused++
 	}
-	f.forgetPriors()
+	if f.priors.reweighed = append(f.priors.reweighed, l); len(f.priors.reweighed) > mostReweighed {
+		f.priors = priors{}
+	}
+	f.nextVersion()
 }
 
+// forgetPriors follows any change of the routes but that of a weight.
 func (f *Fabric) forgetPriors() {
-	clear(f.priors)
-	f.cached, f.open = 0, make([][]int8, len(f.Racks))
-	f.sides = nil
+	f.priors, f.sides = priors{}, nil
+	f.nextVersion()
+}
+
+func (f *Fabric) nextVersion() {
+	f.open = make([][]int8, len(f.Racks))
 	f.version++
 }
 
@@ -43,13 +50,14 @@ func (f *Fabric) Version() int { return f.version }
 // InUse reports whether traffic for a rack takes a link that leads there. Routing avoids a link
 // that is out of use, and every switch that has no other way on.
 func (f *Fabric) InUse(l topology.LinkID, rack int32) bool {
-	if f.unused == 0 || f.weights[l] == 0 {
-		return f.weights[l] != 0
-	}
+	return f.weights[l] != 0 && (f.unused == 0 || f.isOpen(f.joins[l][1], rack))
+}
+
+// isOpen reports whether a switch has a way to a rack over links that are in use.
+func (f *Fabric) isOpen(to topology.DeviceID, rack int32) bool {
 	if f.open[rack] == nil {
 		f.open[rack] = make([]int8, len(f.Switches))
 	}
-	to := f.Links[l].To
 	open := &f.open[rack][f.index[to]]
 	if *open == 0 {
 		if *open = -1; f.Left(to, rack) == 0 || slices.ContainsFunc(f.Next(to, rack), func(l topology.LinkID) bool { return f.InUse(l, rack) }) {
