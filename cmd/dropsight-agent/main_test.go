@@ -17,7 +17,7 @@ func TestLinksNoCollectorLabOrTestClock(t *testing.T) {
 		t.Fatalf("the agent is missing from %v", deps)
 	}
 	for _, dep := range deps {
-		for _, banned := range []string{"dropsight/internal/collector", "dropsight/internal/locate", "dropsight/internal/lab", "go.etcd.io/"} {
+		for _, banned := range []string{"dropsight/internal/collector", "dropsight/internal/locate/seam", "dropsight/internal/lab", "go.etcd.io/"} {
 			if strings.HasPrefix(dep, banned) {
 				t.Errorf("dropsight-agent links %s", dep)
 			}

@@ -8,6 +8,7 @@ import (
 	"dropsight/internal/agent/engine"
 	"dropsight/internal/agent/evidence"
 	"dropsight/internal/agent/prober"
+	"dropsight/internal/agent/settled"
 	"dropsight/internal/agent/uplink"
 	"dropsight/internal/api"
 )
@@ -22,11 +23,8 @@ const (
 	backgroundBurst = 4
 	// slowEvery holds for reports of nothing but host trouble or tests' losses, and while the collectors have yet to save the last one.
 	slowEvery = time.Second
-	// sheddingEvery holds for all reports while the host is short of CPU. Each costs it and three collectors an fsync.
+	// sheddingEvery holds for all reports while the host or the collectors are short of CPU. Each costs it and three collectors an fsync.
 	sheddingEvery = 5 * time.Second
-
-	// The small wheel's urgent news brings a heartbeat forward, as warnings do.
-	newsRate, newsBurst, newsGap = 2, 8, 100 * time.Millisecond
 
 	// These have an entry for each rack, so not every heartbeat carries them.
 	ratesEvery        = 10 * time.Second
@@ -37,31 +35,34 @@ const (
 type reporter struct {
 	uplink                        *uplink.Uplink
 	reports, background, warnings *rate.Limiter
-	news                          *rate.Limiter
+	flows                         *flows
+	settled                       *settled.Links
 	warned                        time.Time
 	// When each was last sent.
-	reported, rates, roundTrips, told time.Duration
-	orders                            *uplink.Orders // that the last heartbeat was about
-	assignment                        string         // that the agent has claimed to be probing
+	reported, rates, roundTrips time.Duration
+	orders                      *uplink.Orders // that the last heartbeat was about
+	assignment                  string         // that the agent has claimed to be probing
 }
 
 func newReporter(link *uplink.Uplink) *reporter {
 	return &reporter{
-		uplink: link, reports: rate.NewLimiter(reportRate, reportBurst), news: rate.NewLimiter(newsRate, newsBurst),
+		uplink: link, flows: newFlows(), reports: rate.NewLimiter(reportRate, reportBurst),
 		background: rate.NewLimiter(backgroundRate, backgroundBurst), warnings: rate.NewLimiter(api.WarningRate, api.WarningBurst),
 	}
 }
 
 // step ends a tick under the given orders. ready says that the prober has listened long enough to vouch.
-func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now time.Duration) {
+func (r *reporter) step(p Source, orders *uplink.Orders, ready bool, now time.Duration) {
 	at := time.Unix(0, int64(now))
-	if (!p.Shedding() || now-r.reported >= sheddingEvery) && r.due(p.Found(), now) && r.reports.AllowN(at, 1) {
-		r.reported = now
-		r.report(p)
-	}
+	r.reportIfDue(p, now)
 	p.ReportSmallMTU()
-	p.StartTasks(r.uplink.ExchangeTasks(p.TaskResults()))
-	p.Steer(r.uplink.Steering())
+	tasks := r.uplink.ExchangeTasks(append(p.TaskResults(), r.flows.results()...))
+	p.StartTasks(tasks)
+	r.flows.start(tasks, orders.Assignment.Paused)
+	if tracing, ok := p.(traceYielder); ok && r.flows.running > 0 {
+		tracing.YieldTraces()
+	}
+	r.settled = p.Settle(r.uplink.Settled(), orders.Roster)
 	changed := orders != r.orders
 	if ready && r.assignment != orders.Assignment.Version {
 		r.assignment, changed = orders.Assignment.Version, true
@@ -69,18 +70,30 @@ func (r *reporter) step(p *prober.Prober, orders *uplink.Orders, ready bool, now
 	if changed {
 		r.orders, r.rates = orders, 0
 	}
-	if changed || r.uplink.Due(now) || p.Warns() && !p.Shedding() && at.Sub(r.warned) >= api.WarningGap && r.warnings.AllowN(at, 1) {
+	if changed || r.uplink.Due(now) || p.Warns() && !r.holdsBack(p) && at.Sub(r.warned) >= api.WarningGap && r.warnings.AllowN(at, 1) {
 		if p.Warns() {
 			r.warned = at
 		}
 		r.beat(p, now)
-	} else if p.HasUrgentNews() && !p.Shedding() && now-r.told >= newsGap && r.news.AllowN(at, 1) {
-		r.beat(p, now)
+	}
+}
+
+// holdsBack reports whether the host or the collectors are short of CPU.
+func (r *reporter) holdsBack(p Source) bool { return p.Shedding() || r.uplink.Strained() }
+
+func (r *reporter) reportIfDue(p Source, now time.Duration) {
+	rested := now-r.reported >= sheddingEvery || !r.holdsBack(p)
+	if rested && r.due(p.Found(), now) && r.reports.AllowN(time.Unix(0, int64(now)), 1) {
+		r.reported = now
+		r.report(p)
 	}
 }
 
 func (r *reporter) due(found *api.Report, now time.Duration) bool {
 	if fabricEvidence(found) > 0 {
+		if now-r.reported < api.SettledWait && r.settled.MayWait(found) {
+			return false
+		}
 		if saved, _ := r.uplink.Delivered(); saved >= r.reported {
 			return !evidence.Background(found) || r.background.AllowN(time.Unix(0, int64(now)), 1)
 		}
@@ -94,7 +107,7 @@ func fabricEvidence(r *api.Report) int {
 	return len(r.Hits) + len(r.Recalls) + len(r.Surveys) + len(r.Unanswered) + len(r.Unheard)
 }
 
-func (r *reporter) report(p *prober.Prober) {
+func (r *reporter) report(p Source) {
 	found := p.Evidence()
 	if !anyEvidence(&found) {
 		return
@@ -104,8 +117,9 @@ func (r *reporter) report(p *prober.Prober) {
 	r.uplink.Submit(found)
 }
 
-func (r *reporter) beat(p *prober.Prober, now time.Duration) {
-	saved, heardSince := r.uplink.Delivered()
+func (r *reporter) beat(p Source, now time.Duration) {
+	_, heardSince := r.uplink.Delivered()
+	saved := r.uplink.Saved()
 	withRates := r.rates == 0 || r.rates <= heardSince || now-r.rates >= ratesEvery
 	if withRates {
 		r.rates = now
@@ -121,13 +135,10 @@ func (r *reporter) beat(p *prober.Prober, now time.Duration) {
 	if now-r.roundTrips >= time.Duration(len(r.orders.Roster.Racks))*roundTripsPerRack {
 		r.roundTrips, status.RoundTrips = now, p.RoundTrips()
 	}
-	status.Mapped = p.MapNews(r.told <= heardSince)
-	evidence.RetimeNews(status.Mapped, r.fleetTime)
-	r.told = now
 	r.uplink.Beat(status, heardSince)
 }
 
 // toFleetTime moves a report from the host's monotonic clock to the fleet timeline.
-func (r *reporter) toFleetTime(report *api.Report) { evidence.Retime(report, r.fleetTime) }
-
-func (r *reporter) fleetTime(t api.Instant) api.Instant { return r.uplink.Instant(prober.Mono(t)) }
+func (r *reporter) toFleetTime(report *api.Report) {
+	evidence.Retime(report, func(t api.Instant) api.Instant { return r.uplink.Instant(prober.Mono(t)) })
+}

@@ -226,6 +226,12 @@ func (f *fabric) judgeHashing() []Result {
 	if !answered {
 		return nil
 	}
+	for _, r := range f.repeats {
+		if names := distinct(r.distance-1, r.burst, r.spaced, r.salted); len(names) > 1 {
+			detail := "payload bytes are in the hash: packets of one five-tuple with different payloads went by " + brief(names)
+			return []Result{{check, Warn, detail + shortlist, fix}}
+		}
+	}
 	from, to, otherPort := f.unjoined()
 	switch {
 	case from == "":

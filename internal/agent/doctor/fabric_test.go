@@ -70,7 +70,7 @@ func TestKindsOfFabric(t *testing.T) {
 				paths: [][]netip.Addr{answers(c.path)}, complete: !c.cutShort,
 			}
 			if c.burst != "" {
-				found.repeats = []repeats{{3, answers(c.burst), answers(c.spaced)}}
+				found.repeats = []repeats{{3, answers(c.burst), answers(c.spaced), nil}}
 			}
 			var got Result
 			for _, r := range judgeTraces(found, testFabric()) {

@@ -29,6 +29,7 @@ type traces struct {
 type repeats struct {
 	distance      int
 	burst, spaced []netip.Addr // back to back, and with pauses between
+	salted        []netip.Addr // each with another payload
 }
 
 func checkTraces(ctx context.Context, o Options, agentRuns bool) []Result {
@@ -97,6 +98,7 @@ func trace(ctx context.Context, src, peer netip.Addr, ports rotation.Ports, rout
 	const (
 		tuples        = 3
 		burst, spaced = 3, 5
+		salted        = 6
 		pause         = 400 * time.Millisecond // far longer than any gap that ends a flowlet
 	)
 	tracer, err := traceroute.Open(src, ports)
@@ -124,8 +126,9 @@ func trace(ctx context.Context, src, peer netip.Addr, ports rotation.Ports, rout
 		once = append(once, traceroute.Hop{Tuple: all[0], Distance: distance})
 		t.repeats = append(t.repeats, repeats{distance: distance})
 	}
-	for round := 0; len(once) > 0 && round <= spaced && clock.Sleep(ctx, pause); round++ {
+	for round := 0; len(once) > 0 && round <= spaced+salted && clock.Sleep(ctx, pause); round++ {
 		hops := once
+		tracer.Salt = uint64(max(round-spaced, 0))
 		for i := 1; round == 0 && i < burst; i++ {
 			hops = append(hops, once...)
 		}
@@ -134,10 +137,13 @@ func trace(ctx context.Context, src, peer netip.Addr, ports rotation.Ports, rout
 			return nil, err
 		}
 		for i, hop := range once {
-			if r := &t.repeats[i]; round == 0 {
+			switch r := &t.repeats[i]; {
+			case round == 0:
 				r.burst = answers[hop]
-			} else {
+			case round <= spaced:
 				r.spaced = append(r.spaced, answers[hop]...)
+			default:
+				r.salted = append(r.salted, answers[hop]...)
 			}
 		}
 	}

@@ -20,6 +20,7 @@ type address struct {
 	convicted   bool        // it has heard peers for all that, so a later silence is not its cable's
 	delivers    bool        // it has had acks for all that, so its peers do not give up on it
 	unresolved  bool        // in the latest reading, sends were refused and no router delivered
+	oldMACKept  bool        // no router has delivered since the host got a new Ethernet address
 	cutAt       api.Instant // heardRouted, as of the latest noteCut
 	cutAtOnce   bool        // most routed visits were acknowledged until then
 	acks        [8]acked    // the latest, since a train may arrive in pieces

@@ -43,8 +43,8 @@ type question struct {
 	more     []sender.Window
 	asked    api.Instant
 	trace    *trace.Trace
-	target   *trace.Target // takes the place of trace under a Mapping
-	followUp bool          // if it is traced and vouched for
+	followUp bool // if it is traced and vouched for
+	retest   bool // unless its trace crosses a settled link
 }
 
 // question starts on an answer. The trace goes out at once, before the route can move.
@@ -62,22 +62,21 @@ func (e *Engine) question(a *wire.Arrival, ask wire.Ask) {
 	}
 	w := windows[0]
 	q := question{header: header, ask: ask, window: w, more: windows[1:], asked: e.now}
+	mayBeSettled := e.settled.links != nil && api.LightLoss(int(ask.Missing), w.Probes(), 1)
+	spared := mayBeSettled && e.settled.links.NeedsNoTrace(w.Tuple)
+	if !ask.Brief && w.Path == nil && !spared {
+		q.trace = e.tracer.Start(w.Tuple, w.DSCP(), w.Route, ask.Urgency, w.Sent, e.now)
+	}
 	lost := ask.Missing > 0 || ask.Urgency == wire.Whole
+	news := lost && !e.settled.links.Crossed(w.Tuple, nil)
+	q.followUp = news && e.answers.losses.AllowN(e.now.Time(), 1) && ask.FollowUp && !e.strained()
 	if lost {
 		e.host.asked++
 	}
-	if e.wheel != nil {
-		q.target = e.wheel.Harmed(&w, ask, e.now)
-		e.answers.waiting = append(e.answers.waiting, q)
-		return
-	}
-	if !ask.Brief && w.Path == nil {
-		q.trace = e.tracer.Start(w.Tuple, w.DSCP(), w.Route, ask.Urgency, w.Sent, e.now)
-	}
-	q.followUp = lost && e.answers.losses.AllowN(e.now.Time(), 1) && ask.FollowUp && !e.strained()
 	e.sender.Lost(&w, int(ask.Missing), e.now)
-	e.answers.waiting = append(e.answers.waiting, q)
-	if lost && ask.Urgency != wire.Faint && !w.Pinned() {
+	heavy := lost && ask.Urgency != wire.Faint && !w.Pinned()
+	q.retest = heavy && mayBeSettled && !ask.Queued
+	if e.answers.waiting = append(e.answers.waiting, q); heavy && !mayBeSettled {
 		if ask.Urgency == wire.Whole {
 			e.surveys.alarm.raised, e.retests.upset = true, e.now
 			e.tracer.Lost(w.Tuple, w.DSCP(), w.Route, w.Sent)
@@ -97,7 +96,7 @@ func (e *Engine) answer() {
 	}
 	sent, busy := 0, false
 	e.answers.waiting = slices.DeleteFunc(e.answers.waiting, func(q question) bool {
-		if busy || q.asked > e.host.checked || q.trace != nil && !q.trace.Done || q.target.Pending(q.asked, e.now) {
+		if busy || q.asked > e.host.checked || q.trace != nil && !q.trace.Done {
 			return false
 		}
 		if busy = e.busy(sent, e.plan.Tick/2); busy {
@@ -118,10 +117,11 @@ func (e *Engine) answer() {
 			path, known = new(q.trace.Path()), q.trace.Whole()
 			e.retraced(w.Tuple, w.Before, path)
 		}
-		if q.target != nil {
-			w.Before, path = q.target.Around(w.Sent)
+		news := !e.settled.links.Crossed(w.Tuple, path)
+		if q.retest && news {
+			e.retests.raise(w.Size(), int(w.DSCP()))
 		}
-		if known && answer.Vouch == wire.Left && q.followUp {
+		if known && answer.Vouch == wire.Left && q.followUp && news {
 			answer.FollowUp = uint32(e.sender.FollowUp(w, path, e.now))
 		}
 		if now := e.net.Now(); !q.ask.Brief {
@@ -141,7 +141,19 @@ func (e *Engine) vouch(w *sender.Window, whole bool) wire.Answer {
 	if trouble.Cause != "" {
 		e.trouble(trouble)
 	}
-	if whole && answer.Vouch == wire.Left && e.excuseMoved(w.Tuple.Src, w.Sent, w.Sent) {
+	const lookBack = 15 * time.Second // as far as Earlier goes
+	if answer.Earlier > 0 && e.doubtsWholeTrains(w.Sent.Add(-lookBack), w.Sent) {
+		answer.Earlier = 0 // each must be asked about
+	}
+	if !whole || answer.Vouch != wire.Left {
+		return answer
+	}
+	switch {
+	case e.mayHaveMoved(w.Tuple, w.Sent, w.Sent):
+		e.doubtWhole(w.Tuple.Src, int(answer.Count), w.Sent, w.Sent, whileUnread)
+		answer.Vouch = wire.Dropped
+	case e.unkeyedDuring(w.Sent, w.Sent):
+		e.doubtWhole(w.Tuple.Src, int(answer.Count), w.Sent, w.Sent, whileUnkeyed)
 		answer.Vouch = wire.Dropped
 	}
 	return answer

@@ -12,7 +12,6 @@ import (
 	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/unvouched"
-	"dropsight/internal/agent/wheel"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
@@ -28,10 +27,7 @@ type Engine struct {
 	ledger *ledger.Ledger
 	sender *sender.Sender
 	tracer *trace.Tracer
-	wheel  *wheel.Wheel // nil unless the plan has a Mapping; it then takes the place of the tracer
 	tester linktest.Tester
-
-	incarnation uint32
 
 	listenUntil api.Instant // while paused: by then, the probes that went missing before the pause would have come
 
@@ -55,6 +51,7 @@ type Engine struct {
 	gaps     unvouched.Log // when the host was not sending and listening as usual
 	channels channels
 	told     told
+	settled  settledLinks
 	found    api.Report
 	warnings []api.Hit
 }
@@ -62,7 +59,7 @@ type Engine struct {
 // New returns an engine that has been listening since now. Assign must come before the first tick.
 func New(net sender.Network, ports rotation.Ports, incarnation uint32, now api.Instant) *Engine {
 	e := &Engine{
-		ports: ports, now: now, incarnation: incarnation,
+		ports: ports, now: now,
 		reader:  wire.Reader{Ports: ports},
 		ledger:  ledger.New(ports, now),
 		sender:  sender.New(net, ports, incarnation),
@@ -88,14 +85,16 @@ func (e *Engine) Assign(roster *api.Roster, a *api.Assignment) {
 	if e.plan == nil || e.sender.Rate() == 0 {
 		e.surveys.round = a.Survey
 	}
+	if e.plan != nil && a.Resurvey != e.plan.Resurvey {
+		e.resurvey(a.Survey)
+	}
 	if e.plan == nil || !e.plan.Paused {
 		e.listenUntil = e.now.Add(ledger.Grace)
 	}
 	e.channels.assign(e.ports.First, a.Keys, e.now)
 	e.outages.assign(roster)
-	e.plan, e.reader.Keys = a, a.Keys
+	e.plan, e.reader.Keys, e.reader.ECT = a, a.Keys, a.ECT
 	e.sender.Assign(roster, a, e.now)
-	e.assignWheel()
 	e.tracer.SetBudget(a.TraceRate, a.TraceBurst)
 	e.ledger.Invitations.Assign(a, e.now)
 	for _, src := range a.Sources {
@@ -134,9 +133,6 @@ func (e *Engine) Packet(packet []byte, at api.Instant, summed bool) {
 	if reply, ok := wire.ParseReply(packet); ok {
 		e.tracer.Reply(reply)
 		e.tester.Reply(reply)
-		if e.wheel != nil {
-			e.wheel.Traces.Reply(reply)
-		}
 	} else if !e.reader.Read(packet, summed, e.onArrival) {
 		e.strays++
 		e.host.stray = at
@@ -205,10 +201,14 @@ func (e *Engine) Finish(settled api.Instant) {
 	for _, span := range out.Excuses {
 		e.trouble(span)
 	}
+	for _, loss := range out.Doubtful {
+		e.doubtArrivals(loss)
+	}
 	e.found.Hits = append(e.found.Hits, out.Hits...)
 	e.found.Recalls = append(e.found.Recalls, out.Recalls...)
 	e.told.found.Join(out.Harm)
-	if e.warnings = append(e.warnings, out.Warnings...); len(e.warnings) > api.MaxWarnings {
+	news := slices.DeleteFunc(out.Warnings, e.settled.links.Accounts)
+	if e.warnings = append(e.warnings, news...); len(e.warnings) > api.MaxWarnings {
 		e.warnings, e.told.unwarned = e.warnings[:api.MaxWarnings], e.now
 	}
 	for _, u := range out.Unheard {
@@ -216,15 +216,10 @@ func (e *Engine) Finish(settled api.Instant) {
 	}
 
 	e.tracer.Step(e.now)
-	if e.wheel != nil {
-		e.stepWheel()
-	}
 	e.answer()
 	e.retract()
-	if e.wheel == nil {
-		e.survey()
-		e.retest()
-	}
+	e.survey()
+	e.retest()
 	e.watchSend(e.sender.Tick(e.now))
 	e.tester.Step(testHost{e}, e.now)
 	e.watchOutages(settled)
@@ -248,8 +243,8 @@ func (e *Engine) sealed(src, dst netip.Addr, h wire.Header, body any) wire.Outgo
 // Found shows what Evidence would return.
 func (e *Engine) Found() *api.Report { return &e.found }
 
-// Warns reports whether Warnings would return any.
-func (e *Engine) Warns() bool { return len(e.warnings) > 0 }
+// Warns reports whether Warnings would return any that should not wait for the next heartbeat.
+func (e *Engine) Warns() bool { return e.settled.links.Urgent(e.warnings) }
 
 // Warnings returns the first of the ledger's warnings since the last call.
 func (e *Engine) Warnings() []api.Hit {

@@ -28,11 +28,13 @@ type host struct {
 	pause   unvouched.Span // that one, until it has been reported
 	stray   api.Instant    // the latest packet that could not be read
 	refused api.Instant    // the latest train that the host did not take
-	unkeyed api.Instant    // the latest reading with Unkeyed
+	unkeyed unvouched.Log  // the readings with Unkeyed
 	toldMTU api.Instant    // see ReportSmallMTU
 	newMAC  api.Instant    // the latest reading with NewMAC
 
 	read, flipped int // packets in this tick, and the arrivals with flips among them
+
+	sent, due doubtfulFlow
 
 	cover     cover
 	discards  discards
@@ -52,16 +54,21 @@ func (h *host) known() api.Instant { return h.checked.Add(CheckEvery * 3 / 2) }
 // Behind returns how long verdicts have been waiting for the device's counters, since the agent last stood still.
 func (e *Engine) Behind() time.Duration { return max(e.now.Sub(max(e.host.known(), e.host.woke)), 0) }
 
-// trouble reports a span, as part of one not yet taken if it can.
+// trouble reports a span.
 func (e *Engine) trouble(s unvouched.Span) {
-	i := slices.IndexFunc(e.found.Host, func(ev api.HostEvent) bool { return ev.Cause == s.Cause })
+	e.reportHost(api.HostEvent{Cause: s.Cause, At: s.From, Until: s.Until, Detail: s.Detail})
+}
+
+// reportHost reports an event, as part of one not yet taken if it can.
+func (e *Engine) reportHost(ev api.HostEvent) {
+	i := slices.IndexFunc(e.found.Host, func(old api.HostEvent) bool { return old.Cause == ev.Cause })
 	if i < 0 {
-		e.found.Host = append(e.found.Host, api.HostEvent{Cause: s.Cause, At: s.From, Until: s.Until, Detail: s.Detail})
+		e.found.Host = append(e.found.Host, ev)
 		return
 	}
-	ev := &e.found.Host[i]
-	if ev.At, ev.Until = min(ev.At, s.From), max(ev.Until, s.Until); s.Cause == api.Paused {
-		ev.Detail = s.Detail
+	e.found.Host[i].Join(&ev)
+	if ev.Cause == api.Paused {
+		e.found.Host[i].Detail = ev.Detail
 	}
 }
 
@@ -176,8 +183,10 @@ func (e *Engine) Checked(c Check) {
 	e.watchGateways(c)
 	e.watchOwnEntries(c)
 	if c.Unkeyed {
-		h.unkeyed = c.Until
+		h.unkeyed.Add(unvouched.Span{From: c.From, Until: c.Until})
 	}
+	h.sent.count(e.sender.Sent, e.now)
+	h.due.count(e.ledger.Due, e.now)
 	if mtus := e.ledger.MTUs; len(mtus) > 0 {
 		c.Unseen = cmp.Or(c.Unseen, fmt.Sprint("an MTU of only ", slices.Min(slices.Collect(maps.Values(mtus)))))
 	}
@@ -245,12 +254,17 @@ func (e *Engine) Unseen() string {
 		return h.unseen
 	case e.now < h.routes.unsureUntil:
 		return "a next hop that may be wrong (" + h.routes.unsure + ")"
-	case h.unkeyed != 0 && e.now.Sub(h.unkeyed) < doubtFor:
+	case e.unkeyedDuring(e.now.Add(-doubtFor), e.now):
 		return "an IPsec policy that has no security association"
 	case h.discards.unsure(e.now):
 		return "the device, whose rx_dropped rises too unevenly to rule it out"
 	}
 	return ""
+}
+
+// MissesProbes reports whether a peer has asked for a lost probe since the latest Check, or an ack has been late.
+func (e *Engine) MissesProbes() bool {
+	return e.host.asked > 0 || e.sender.Missed() > e.host.checked.Add(-e.sender.AckWait())
 }
 
 // Awaited yields the own and the peer's address of each pair whose ack is late.

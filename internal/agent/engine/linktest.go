@@ -13,13 +13,25 @@ import (
 // StartTasks begins the agent's parts in link tests.
 func (e *Engine) StartTasks(tasks []api.Task) {
 	for _, task := range tasks {
-		if e.tester.Start(task, e.now); len(task.Send) > 0 && slices.ContainsFunc(task.Traces, asksASwitch) {
+		if task.Flow == nil { // which is traced outside the engine
+			e.tester.Start(task, e.now)
+		}
+		if len(task.Send) > 0 && slices.ContainsFunc(task.Traces, asksASwitch) {
 			e.tracer.Yield(e.now)
 		}
 		if task.Hush {
 			e.tracer.Hush(e.now)
 		}
+		if task.Quiet {
+			e.tracer.Quiet(e.now)
+		}
 	}
+}
+
+// YieldTraces leaves the switches' scarce answers, for a moment, to a trace that is made outside the engine.
+func (e *Engine) YieldTraces() {
+	e.tracer.Yield(e.now)
+	e.tracer.Hush(e.now)
 }
 
 func asksASwitch(t api.TraceTask) bool { return t.Ask != 0 }

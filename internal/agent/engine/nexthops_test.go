@@ -176,8 +176,11 @@ func TestUnreadChangesOfRoutesExcuseOnlyWholeTrains(t *testing.T) {
 		})
 		n.run(3 * time.Second)
 		n.drain()
-		nd := n.nodes[0]
-		if _, harmed := n.hits(api.Loss); harmed != lost || len(nd.causes())+len(nd.found.Unanswered) > 0 {
+		nd, causes := n.nodes[0], []api.Cause{}
+		if oneIn == 1 {
+			causes = append(causes, api.DoubtfulLoss)
+		}
+		if _, harmed := n.hits(api.Loss); harmed != lost || !slices.Equal(nd.causes(), causes) || len(nd.found.Unanswered) > 0 {
 			t.Errorf("one in %d is lost: %d are reported, want %d; causes %v", oneIn, harmed, lost, nd.causes())
 		}
 	}

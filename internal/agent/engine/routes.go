@@ -37,7 +37,7 @@ func (e *Engine) watchRoutes(c Check) {
 		e.sender.Drops.Add(unvouched.Span{From: c.From, Until: c.Until})
 	}
 	if c.Flapped {
-		span := unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: "its routes changed faster than they could be read"}
+		span := unvouched.Span{From: c.From, Until: c.Until, Cause: api.HostRoute, Detail: whileUnread}
 		e.sender.Drops.Add(span)
 		e.ledger.Blind.Add(span)
 	}
@@ -103,6 +103,7 @@ func (e *Engine) misrouted(g unvouched.Gateway, since api.Instant, c Check) {
 	if lasts && (isolated || e.visitsBy(g, max(since, c.Until.Add(-2*asksFor)), c.Until).Acked() > 0) {
 		e.cannotRuleOut(g.Detail)
 	} else if d == nil || g.Legs > 1 || !d.call.works() {
+		span.Doubtful, span.Detail = true, "it could not ask their senders: "+g.Detail
 		e.ledger.Blind.Add(span)
 	}
 }
@@ -134,21 +135,21 @@ func (e *Engine) excuseMate(g unvouched.Gateway, c Check) {
 	}
 }
 
-// excuseMoved takes a total loss, and reports whether the host's routes may have been wrong for a moment of it.
-// If so, the address no longer claims to have sent anything then.
-func (e *Engine) excuseMoved(own netip.Addr, from, until api.Instant) bool {
-	_, unread := e.host.routes.unread.During(from, until)
-	if !unread || e.lostThroughAReading(own, from) {
+// mayHaveMoved takes a total loss, and reports whether the host's routes may have been wrong for a moment of it.
+func (e *Engine) mayHaveMoved(t api.Tuple, from, until api.Instant) bool {
+	if _, unread := e.host.routes.unread.During(from, until); !unread {
 		return false
 	}
-	e.sender.Void(own, from, until)
-	return true
+	// One peer gets few of the visits, so its loss must also outlast the longest rest between two readings.
+	const longerThanARest = 4 * time.Second
+	toAll := e.sender.Outcomes(t.Src, nil, from.Add(-asksFor), from.Add(asksFor)).Routed()
+	toPeer := e.sender.Outcomes(t.Src, []netip.Addr{t.Dst}, from.Add(-unvouched.Memory), e.now)
+	return !e.lostThroughAReading(toAll, from, 0) && !e.lostThroughAReading(toPeer, from, longerThanARest)
 }
 
-// lostThroughAReading reports whether all visits were lost from before some reading until after it, and at the given time.
-// That reading would have shown a route that lost them.
-func (e *Engine) lostThroughAReading(own netip.Addr, at api.Instant) bool {
-	visits := e.sender.Outcomes(own, nil, at.Add(-asksFor), at.Add(asksFor)).Routed()
+// lostThroughAReading reports whether all of some visits were lost from before a reading until after it,
+// at the given time, and for at least so long. That reading would have shown a route that lost them.
+func (e *Engine) lostThroughAReading(visits sender.Outcomes, at api.Instant, least time.Duration) bool {
 	first, _ := slices.BinarySearchFunc(visits, at, func(o sender.Outcome, at api.Instant) int { return cmp.Compare(o.Ended, at) })
 	end := first
 	for end < len(visits) && visits[end].Missed {
@@ -157,7 +158,8 @@ func (e *Engine) lostThroughAReading(own netip.Addr, at api.Instant) bool {
 	for first > 0 && visits[first-1].Missed {
 		first--
 	}
-	return end-first >= leastMissed && slices.ContainsFunc(e.host.routes.reread, func(reading unvouched.Span) bool {
+	lasted := end-first >= leastMissed && visits[end-1].Ended.Sub(visits[first].Ended) >= least
+	return lasted && slices.ContainsFunc(e.host.routes.reread, func(reading unvouched.Span) bool {
 		return visits[first].Ended < reading.From && reading.Until < visits[end-1].Ended
 	})
 }

@@ -15,7 +15,9 @@ const (
 	// probesPerSurvey holds where the assignment gives no SurveyRate.
 	probesPerSurvey = 36000
 	everyHopEvery   = 15 * time.Second
-	retraceOneIn    = 8
+	// After the collectors ask for a round, every hop is asked as often as a leaf answers one host, for a while.
+	resurveyEvery, resurveyFor = 1200 * time.Millisecond, 15 * time.Second
+	retraceOneIn               = 8
 	// A switch that leaves a survey unanswered may have been asked too much. Harmed trains need its replies more.
 	surveyRest = time.Second
 
@@ -25,12 +27,13 @@ const (
 // surveys are traces of five-tuples that nobody complained about. Routine ones show each link's share of the traffic.
 // After a train is lost whole, urgent ones show which members of an ECMP group are left.
 type surveys struct {
-	drawn        uint64
-	credit       float64 // routine ones that are due
-	ticked       api.Instant
-	nextEveryHop api.Instant
-	round        int // still to start, of the round at the start or after routes have moved
-	done         []api.Survey
+	drawn         uint64
+	credit        float64 // routine ones that are due
+	ticked        api.Instant
+	nextEveryHop  api.Instant
+	round         int // still to start, of the round at the start or after routes have moved
+	resurveyUntil api.Instant
+	done          []api.Survey
 
 	alarm  backoff
 	urgent int // still to start
@@ -57,6 +60,12 @@ func (e *Engine) surveyRate() float64 {
 		return e.plan.SurveyRate
 	}
 	return cmp.Or(e.plan.SurveyRate, e.sender.Rate()/probesPerSurvey)
+}
+
+// resurvey starts the round that the collectors ask for when traces contradict the topology.
+func (e *Engine) resurvey(round int) {
+	s := &e.surveys
+	s.round, s.nextEveryHop, s.resurveyUntil = round, e.now.Add(resurveyEvery), e.now.Add(resurveyFor)
 }
 
 func (e *Engine) survey() {
@@ -114,10 +123,11 @@ func (s *surveys) tell(done api.Survey) {
 	s.done = append(s.done[max(0, len(s.done)+1-api.MaxSurveys):], done)
 }
 
-// drawTrain draws one of the latest trains. It prefers one whose path the topology does not fix.
+// drawTrain draws one of the latest trains. It prefers one whose path the topology does not fix,
+// unless the topology is in doubt.
 func (e *Engine) drawTrain() (w sender.Window, ok bool) {
 	const draws = 8
-	for i := 0; i < draws && (!ok || w.Route.KeyHops == 0); i++ {
+	for i := 0; i < draws && (!ok || w.Route.KeyHops == 0 && e.now >= e.surveys.resurveyUntil); i++ {
 		w, ok = e.sender.Sample(e.random())
 	}
 	return w, ok
@@ -133,6 +143,9 @@ func (e *Engine) surveyRoutinely() bool {
 	s := &e.surveys
 	if e.now >= s.nextEveryHop && e.surveyEveryHop(false) {
 		s.nextEveryHop = e.now.Add(everyHopEvery)
+		if e.now < s.resurveyUntil {
+			s.nextEveryHop = e.now.Add(resurveyEvery)
+		}
 		return true
 	}
 	if panel := e.retests.panel; len(panel) > 0 && e.random()%retraceOneIn == 0 {

@@ -25,3 +25,17 @@ func TestASurveyThatTookAnotherPathIsRepeatedAtOnce(t *testing.T) {
 		t.Errorf("%d of %d surveys repeat the one before", repeats, len(surveys))
 	}
 }
+
+func TestAnAgentSurveysARoundAgainOnlyWhenItIsAskedTo(t *testing.T) {
+	t.Parallel()
+	n := newNet(8, 3)
+	n.run(5 * time.Second)
+	for _, c := range []struct{ resurvey, least, most int }{{0, 0, 2}, {1, 8, 10}, {1, 0, 2}} {
+		n.nodes[0].Surveys()
+		reassign(func(a *api.Assignment) { a.Survey, a.SurveyRate, a.Resurvey = 8, 0.01, c.resurvey }, n.nodes...)
+		n.run(3 * time.Second)
+		if got := len(n.nodes[0].Surveys()); got < c.least || got > c.most {
+			t.Errorf("%+v: %d surveys", c, got)
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"dropsight/internal/agent/ledger"
-	"dropsight/internal/agent/sender"
 	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/api"
 )
@@ -62,11 +61,7 @@ func (e *Engine) watchGaps() {
 // vouchedUntil is as far as spans can go. A train that is lost whole shows only after its visit and a closer.
 // Trains that arrive and acks that come speak for themselves. Missing ones may be the host's doing, until its counters say otherwise.
 func (e *Engine) vouchedUntil() api.Instant {
-	visit := time.Duration(e.plan.Visit) * e.plan.Tick
-	if e.wheel != nil {
-		visit = max(visit, sender.FlowVisit)
-	}
-	until := min(e.now.Add(-e.sender.AckWait()-visit-e.plan.Tick), e.host.known())
+	until := min(e.now.Add(-e.sender.AckWait()-time.Duration(e.plan.Visit+1)*e.plan.Tick), e.host.known())
 	if e.sender.Missed() > e.host.checked {
 		return min(until, e.host.checked)
 	}

@@ -40,9 +40,8 @@ type unansweredVisit struct {
 	api.Unanswered
 	rack  int
 	trace *trace.Trace
-	// Under a Mapping, target takes the place of trace. It was asked for at the time wanted.
-	target *trace.Target
-	wanted api.Instant
+	// unkeyed says that IPsec discarded packets meanwhile. The visit is then in doubt, unless its trace clears it.
+	unkeyed bool
 }
 
 func (o *outages) assign(roster *api.Roster) {
@@ -62,20 +61,25 @@ func (e *Engine) listeningAt(own netip.Addr, since api.Instant) bool {
 func (e *Engine) watchOutages(settled api.Instant) {
 	o := &e.outages
 	for _, u := range e.sender.Unanswered(min(settled, e.host.known(), e.acksCovered()), e.listeningAt) {
-		if e.excuseMoved(u.Tuple.Src, u.At, u.At.Add(u.Lasted)) {
+		ended := u.At.Add(u.Lasted)
+		if e.mayHaveMoved(u.Tuple, u.At, ended) {
+			e.doubtWhole(u.Tuple.Src, u.Sent, u.At, ended, whileUnread)
 			continue
 		}
-		u.OnlyProbes = e.ledger.OnlyProbes(u.Tuple.Dst, u.At.Add(u.Lasted))
+		unkeyed := e.unkeyedDuring(u.At, ended)
+		u.OnlyProbes = e.ledger.OnlyProbes(u.Tuple.Dst, ended)
 		news := e.now.Sub(o.racks[u.Route.Rack]) > 2*mostLastWait
 		o.racks[u.Route.Rack], o.news = e.now, o.news || news
-		i := slices.IndexFunc(o.visits, func(v unansweredVisit) bool { return evidence.SamePeer(&v.Unanswered, &u.Unanswered) })
+		i := slices.IndexFunc(o.visits, func(v unansweredVisit) bool {
+			return v.unkeyed == unkeyed && evidence.SamePeer(&v.Unanswered, &u.Unanswered)
+		})
 		if i >= 0 {
 			evidence.AddVisits(&o.visits[i].Unanswered, &u.Unanswered)
 		} else if len(o.visits) < maxBatch || news && len(o.visits) < 2*maxBatch {
-			o.visits = append(o.visits, e.traceVisit(&u))
+			o.visits = append(o.visits, e.traceVisit(&u, unkeyed))
 		}
 	}
-	if len(o.visits)+len(o.unheard) == 0 || len(o.visits) > 0 && o.visits[0].tracing(e.now) {
+	if len(o.visits)+len(o.unheard) == 0 || len(o.visits) > 0 && e.tracing(&o.visits[0]) {
 		return
 	}
 	o.batches.raised = true
@@ -84,11 +88,9 @@ func (e *Engine) watchOutages(settled api.Instant) {
 	}
 }
 
-func (e *Engine) traceVisit(u *sender.Unanswered) unansweredVisit {
-	v := unansweredVisit{Unanswered: u.Unanswered, rack: u.Route.Rack, wanted: e.now}
-	if e.wheel != nil {
-		v.target = e.wheel.Traces.Once(u.Tuple, 0, u.Route, true, u.At, e.now)
-	} else if !e.tracedEnough(u) {
+func (e *Engine) traceVisit(u *sender.Unanswered, unkeyed bool) unansweredVisit {
+	v := unansweredVisit{Unanswered: u.Unanswered, rack: u.Route.Rack, unkeyed: unkeyed}
+	if unkeyed || !e.tracedEnough(u) {
 		v.trace = e.tracer.Start(u.Tuple, 0, u.Route, wire.Whole, u.At, e.now)
 	}
 	return v
@@ -105,14 +107,15 @@ func (e *Engine) tracedEnough(u *sender.Unanswered) bool {
 	return e.now.Sub(since) > goneAfter && e.now.Sub(e.outages.reached[u.Route.Rack]) < holds
 }
 
-func (v *unansweredVisit) tracing(now api.Instant) bool {
-	return v.trace != nil && !v.trace.Done || v.target.Pending(v.wanted, now)
+// tracing reports whether a visit waits for its trace, or for the readings that passedIPsec needs.
+func (e *Engine) tracing(v *unansweredVisit) bool {
+	return v.trace != nil && (!v.trace.Done || v.unkeyed && e.host.checked.Sub(v.trace.Path().At) < CheckEvery)
 }
 
 func (e *Engine) flushOutages() {
 	o := &e.outages
 	o.visits = slices.DeleteFunc(o.visits, func(v unansweredVisit) bool {
-		if v.tracing(e.now) {
+		if e.tracing(&v) {
 			return false
 		}
 		if v.trace != nil {
@@ -121,10 +124,11 @@ func (e *Engine) flushOutages() {
 				o.reached[v.rack] = max(o.reached[v.rack], v.Path.At)
 			}
 		}
-		if v.target != nil {
-			v.Before, v.Path = v.target.Around(v.At)
+		if v.unkeyed && !e.passedIPsec(&v) {
+			e.doubtWhole(v.Tuple.Src, v.Sent, v.At, max(v.Until, v.At.Add(v.Lasted)), whileUnkeyed)
+		} else {
+			e.found.Unanswered = append(e.found.Unanswered, v.Unanswered)
 		}
-		e.found.Unanswered = append(e.found.Unanswered, v.Unanswered)
 		return true
 	})
 	o.news, o.flushed = o.news && len(o.visits) > 0, e.now
@@ -142,7 +146,7 @@ func (e *Engine) flushUnheard() {
 
 func (e *Engine) noteUnheard(u api.Unheard) {
 	const leastOverdue = 500 * time.Millisecond
-	if !e.listeningAt(u.Dst, u.At.Add(-leastOverdue)) {
+	if !e.listeningAt(u.Dst, u.At.Add(-leastOverdue)) || e.unkeyedDuring(u.At.Add(-2*CheckEvery), u.At) {
 		// The host's own trouble may have held the ack up. This may also be the only word of a visit that came after it.
 		e.ledger.Void(u.Dst, u.At)
 		return

@@ -47,39 +47,6 @@ func (p *play) blamesOtherThan(want string) error {
 	return nil
 }
 
-func TestSendsThatIPsecDiscardsBlameNoLink(t *testing.T) {
-	t.Parallel()
-	p := start(func(_ *play, c *Check) { c.Unkeyed = true }, wayOut(0, 1))
-	p.run(2 * lapse)
-	known.Expect(t, "ipsec-pages-link", "^it blames the link or the host$", p.blamesOtherThan("nothing"))
-}
-
-func TestABlackHoleForOnePeerIsReportedAmidUnreadRoutes(t *testing.T) {
-	t.Parallel()
-	p := start(func(_ *play, c *Check) { c.Unread = true }, toPeer(0))
-	p.run(2 * lapse)
-	known.Expect(t, "amid-route-bursts", "^it blames nothing$", p.blamesOtherThan("the link"))
-}
-
-// The host's clock stops with it, so all that it sees is that its peers' clocks jump.
-func TestAVirtualMachineThatStopsFor40msReportsNoLoss(t *testing.T) {
-	t.Parallel()
-	n := newNet(1, 4)
-	nd := n.nodes[0]
-	for range 5 {
-		nd.paused = true
-		n.run(2 * tick)
-		nd.paused, nd.inbox, nd.offset = false, nil, nd.offset.Add(-2*tick)
-		n.run(time.Second / 2)
-	}
-	n.drain()
-	var err error
-	if _, harmed := n.hits(api.Loss); harmed > 0 {
-		err = errors.New("loss is reported")
-	}
-	known.Expect(t, "brief-vm-stops", "^loss is reported$", err)
-}
-
 func TestOneStarvedQueueOfANICGivesNoDelay(t *testing.T) {
 	t.Parallel()
 	n := newNet(1, 4)

@@ -11,7 +11,6 @@ import (
 
 // MergeHits returns hits in time order, with at most detailed of them chosen to stay as they are.
 // The others are merged per sender for up to detailed/2 senders, and beyond that into Mixed hits.
-// Mapped hits are merged per five-tuple. Those of too many five-tuples are merged like the others, and are mapped no more.
 // Trains, Sent, Harmed and the count of every flip add up as before. The input is not changed.
 func MergeHits(hits []api.Hit, detailed int) []api.Hit { return mergeHits(hits, detailed, detailed/2) }
 
@@ -25,26 +24,16 @@ func mergeHits(hits []api.Hit, detailed, mostSenders int) []api.Hit {
 	keep := choose(sorted, detailed)
 	var groups [][]*api.Hit
 	index := map[mergeKey]int{}
-	senders, tuples := 0, 0
+	senders := 0
 	for _, h := range sorted {
 		if keep[h] {
 			groups = append(groups, []*api.Hit{h})
 			continue
 		}
-		key := mergeKey{h.Kind, h.DSCP, h.Whole(), h.Retest, h.Unconfirmed, h.Tuple.Src, h.Tuple.Dst, api.Tuple{}}
-		mapped := key
-		mapped.mapped = h.Tuple
-		_, known := index[key]
-		_, knownMapped := index[mapped]
-		switch {
-		case h.Mapped && knownMapped:
-			key = mapped
-		case h.Mapped && tuples < tuplesPerSender*mostSenders:
-			key = mapped
-			tuples++
-		case h.Mixed || !known && senders >= mostSenders:
+		key := mergeKey{h.Kind, h.DSCP, h.Whole(), h.Retest, h.Unconfirmed, h.Tuple.Src, h.Tuple.Dst}
+		if _, known := index[key]; h.Mixed || !known && senders >= mostSenders {
 			key.src = netip.Addr{}
-		case !known:
+		} else if !known {
 			senders++
 		}
 		if _, known := index[key]; !known {
@@ -60,9 +49,6 @@ func mergeHits(hits []api.Hit, detailed, mostSenders int) []api.Hit {
 	return out
 }
 
-// tuplesPerSender is how many mapped five-tuples a merge keeps apart, for each sender that it would.
-const tuplesPerSender = 8
-
 // mergeKey keeps whole trains apart from partial ones, so that Hit.Whole stays true of the parts.
 type mergeKey struct {
 	kind          api.Kind
@@ -70,7 +56,6 @@ type mergeKey struct {
 	whole, retest bool
 	unconfirmed   bool
 	src, dst      netip.Addr
-	mapped        api.Tuple
 }
 
 // sum merges hits that are in time order.
@@ -83,7 +68,6 @@ func sum(hits []*api.Hit) api.Hit {
 	total.Flips = slices.Clone(total.Flips)
 	for _, h := range hits[1:] {
 		total.Mixed = total.Mixed || h.Mixed || h.Tuple.Src != total.Tuple.Src
-		total.Mapped = total.Mapped && h.Mapped && h.Tuple == total.Tuple
 		total.Size = min(total.Size, h.Size)
 		total.Trains += h.Trains
 		total.Sent += h.Sent
@@ -93,9 +77,6 @@ func sum(hits []*api.Hit) api.Hit {
 		total.Flips = append(total.Flips, h.Flips...)
 	}
 	total.Flips = SumFlips(total.Flips)
-	if total.Mapped {
-		total.Before, total.Path = hits[0].Before, hits[len(hits)-1].Path
-	}
 	return total
 }
 

@@ -10,14 +10,10 @@ import (
 	"dropsight/internal/api"
 )
 
-// SamePeer reports whether two unanswered visits may be merged.
-// A retest or a mapped visit is only merged with those on its own five-tuple.
+// SamePeer reports whether two unanswered visits may be merged. A retest is only merged with those on its own five-tuple.
 func SamePeer(a, b *api.Unanswered) bool {
 	if a.Channel != b.Channel {
 		return false
-	}
-	if a.Mapped || b.Mapped {
-		return a.Mapped && b.Mapped && a.Tuple == b.Tuple
 	}
 	if a.Before != nil || b.Before != nil {
 		return a.Before != nil && b.Before != nil && a.Tuple == b.Tuple

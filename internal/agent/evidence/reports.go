@@ -35,7 +35,8 @@ func Merge(reports []api.Report) api.Report {
 	out.Hits, out.Recalls = applyRecalls(all.Hits, all.Recalls)
 	out.Hits = limitFlips(MergeHits(out.Hits, keptHits))
 	out.Surveys, out.TestLosses = sample(all.Surveys, keptSurveys), sample(all.TestLosses, api.MaxTestLosses)
-	out.Host = coalesce(all.Host, func(e *api.HostEvent) (any, api.Instant, *api.Instant) { return e.Cause, e.At, &e.Until })
+	causeAndTime := func(e *api.HostEvent) (any, api.Instant, *api.Instant) { return e.Cause, e.At, &e.Until }
+	out.Host = coalesce(all.Host, causeAndTime, (*api.HostEvent).Join)
 	out.Silences = coalesce(all.Silences, func(s *api.Silence) (any, api.Instant, *api.Instant) {
 		return [2]any{s.Addr, s.Deaf}, s.At, &s.Until
 	})
@@ -87,7 +88,10 @@ func applyRecalls(hits []api.Hit, recalls []api.Recall) (_ []api.Hit, unmatched 
 }
 
 // coalesce joins spans of one sort that overlap. If too many remain, it also bridges the shortest gaps.
-func coalesce[T any](spans []T, of func(*T) (sort any, at api.Instant, until *api.Instant)) []T {
+// Each of adds is told of every span that joins another.
+func coalesce[T any](
+	spans []T, of func(*T) (sort any, at api.Instant, until *api.Instant), adds ...func(to, from *T),
+) []T {
 	slices.SortStableFunc(spans, func(a, b T) int {
 		_, x, _ := of(&a)
 		_, y, _ := of(&b)
@@ -101,6 +105,9 @@ func coalesce[T any](spans []T, of func(*T) (sort any, at api.Instant, until *ap
 			if j, ok := latest[sort]; ok {
 				if _, start, end := of(&out[j]); at.Sub(max(start, *end)) <= gap {
 					*end = max(*end, at, *until)
+					for _, add := range adds {
+						add(&out[j], &spans[i])
+					}
 					continue
 				}
 			}

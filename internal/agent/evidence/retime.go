@@ -7,7 +7,13 @@ import (
 // Retime moves all of a report's evidence to another timeline. Times that are not set stay so.
 // The report's slices are changed in place, but no path that it points to.
 func Retime(r *api.Report, to func(api.Instant) api.Instant) {
-	move := mover(to)
+	move := func(times ...*api.Instant) {
+		for _, t := range times {
+			if *t != 0 {
+				*t = to(*t)
+			}
+		}
+	}
 	moved := func(p *api.Path) *api.Path {
 		if p != nil {
 			p = new(*p)
@@ -51,38 +57,6 @@ func Retime(r *api.Report, to func(api.Instant) api.Instant) {
 		for _, spans := range [...][]api.Span{t.Sent, t.Heard} {
 			for i := range spans {
 				move(&spans[i].From, &spans[i].Until)
-			}
-		}
-	}
-}
-
-// RetimeNews does the same for the small wheel's news, which may be nil.
-func RetimeNews(news *api.MapNews, to func(api.Instant) api.Instant) {
-	if news == nil {
-		return
-	}
-	move := mover(to)
-	move(&news.Through)
-	for i := range news.Unacked {
-		move(&news.Unacked[i].Since)
-	}
-	for i := range news.Tuples {
-		t := &news.Tuples[i]
-		move(&t.Held, &t.Ended)
-		for j := range t.Traces {
-			move(&t.Traces[j].Path.At, &t.Traces[j].Held)
-		}
-		for j := range t.Paces {
-			move(&t.Paces[j].From)
-		}
-	}
-}
-
-func mover(to func(api.Instant) api.Instant) func(...*api.Instant) {
-	return func(times ...*api.Instant) {
-		for _, t := range times {
-			if *t != 0 {
-				*t = to(*t)
 			}
 		}
 	}

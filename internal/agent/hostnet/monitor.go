@@ -45,7 +45,7 @@ type Reading struct {
 	Repinned bool
 	// NewMAC says that a device under the addresses has changed its Ethernet address.
 	NewMAC bool
-	// Unkeyed says that IPsec has discarded somebody's packets. It is read only if acks are late, or the reading is thorough.
+	// Unkeyed says that IPsec has discarded somebody's packets.
 	Unkeyed bool
 	// Solicited are the addresses that no router delivers probes to, and that a neighbour keeps asking for.
 	Solicited []netip.Addr
@@ -83,7 +83,7 @@ type Monitor struct {
 	heard      map[int]bool // taps
 	gateways   gateways
 	backlog    total
-	unkeyed    total
+	ipsec      ipsecCounters
 	standing   Reading   // the lasting part of the latest reading of the devices
 	read       time.Time // of that
 	nextSurvey time.Time
@@ -114,6 +114,7 @@ func OpenMonitor(addrs []netip.Addr) (_ *Monitor, first Reading, err error) {
 	if m.neighbours, err = watchNeighbours(); err != nil {
 		return nil, first, err
 	}
+	m.ipsec = openIPsecCounters()
 	m.SetTraffic(Traffic{})
 	m.backlog.rise(backlogDrops())
 	first, err = m.Read(true, nil, NothingHeld)
@@ -155,9 +156,7 @@ func (m *Monitor) Read(thorough bool, sightings []Sighting, holding Holding) (r 
 		return r, err
 	}
 	r.NewMAC, m.newMAC = m.newMAC, false
-	if thorough || len(m.suspects) > 0 {
-		r.Unkeyed = m.unkeyed.rise(unkeyedSends()) > 0
-	}
+	r.Unkeyed = m.ipsec.discarded()
 	r.Layout, r.Wrong = m.layout, m.routing.wrong
 	r.Solicited = m.solicitations.repeated(m.unreached(sightings), time.Now())
 	if m.unchanged(thorough) {
@@ -345,6 +344,7 @@ func (m *Monitor) Close() {
 	if m.neighbours != nil {
 		m.neighbours.close()
 	}
+	m.ipsec.close()
 	m.lockless.close()
 	m.solicitations.close()
 	if m.ethtool != nil {

@@ -250,8 +250,8 @@ func (s *Sockets) prepare(out *wire.Outgoing) {
 	if out.Segment != 0 {
 		*(*uint16)(add(unix.SOL_UDP, unix.UDP_SEGMENT, 2)) = uint16(out.Segment)
 	}
-	if out.DSCP != 0 {
-		*(*int32)(add(level, tos, 4)) = int32(out.DSCP) << 2
+	if out.TOS() != 0 {
+		*(*int32)(add(level, tos, 4)) = int32(out.TOS())
 	}
 	if out.TTL != wire.TTL {
 		*(*int32)(add(level, ttl, 4)) = int32(out.TTL)

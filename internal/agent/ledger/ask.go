@@ -109,20 +109,17 @@ func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.I
 	for i, more := range answer.More {
 		if w := l.windows[windowKey{s, h.Window + 1 + uint32(i)}]; w != nil {
 			l.answered(w, more, h.Sent)
-			if s.mapped {
-				w.before = cmp.Or(answer.Before.Unpack(at), w.before)
-			}
 		}
 	}
 	w := l.windows[windowKey{s, h.Window}]
 	if w == nil {
 		return
 	}
+	if w.welcome && !w.answered && answer.FollowUp == 0 {
+		l.Invitations.Declined(at)
+	}
 	l.answered(w, answer.Untraced(), h.Sent)
 	w.path, w.before = cmp.Or(answer.Path.Unpack(at), w.path), cmp.Or(answer.Before.Unpack(at), w.before)
-	if s.mapped {
-		s.before = cmp.Or(w.before, s.before)
-	}
 	w.followUp = max(w.followUp, answer.FollowUp)
 	if answer.Earlier > 0 {
 		s.left(h.Window-uint32(answer.Earlier), h.Window)

@@ -52,7 +52,7 @@ func (l *Ledger) loneMarkFlips(a *wire.Arrival, at api.Instant) []api.Flip {
 	if len(l.markFlips) == 0 || at.Sub(l.markFlipped) > lately {
 		return nil
 	}
-	flips := wire.MarkFlips(a.Tuple.Src, a.Header.DSCP<<2, a.TOS, 1)
+	flips := wire.MarkFlips(a.Tuple.Src, a.SentTOS(), a.TOS, 1)
 	for _, f := range flips {
 		if !slices.ContainsFunc(l.markFlips, func(g api.Flip) bool { return g.Offset == f.Offset && g.Bit == f.Bit }) {
 			return nil

@@ -24,7 +24,7 @@ const freezeTrial = 300 * time.Millisecond
 
 // watchFreeze takes an arrival before its stream's clock does. skips says that it reveals missing trains.
 func (l *Ledger) watchFreeze(s *stream, sent uint32, at api.Instant, skips bool) {
-	const least, jitter, drift = 50 * time.Millisecond, 10 * time.Millisecond, 1e-3
+	const least, jitter, drift = 10 * time.Millisecond, 10 * time.Millisecond, 1e-3
 	if s.best.at <= max(l.Mistimed, l.thawed) {
 		return
 	}
@@ -40,6 +40,8 @@ func (l *Ledger) watchFreeze(s *stream, sent uint32, at api.Instant, skips bool)
 		return
 	case (ahead - f.lasted).Abs() > doubt:
 		*f = freeze{}
+		return
+	case ahead <= doubt: // it has been idle for too long to show so short a jump
 		return
 	}
 	if skips && !f.first.IsValid() {

@@ -91,5 +91,5 @@ func (w *window) earliestHarm() api.Instant {
 
 // hidesHarm reports whether the pair would pass for healthy if this window were never reported.
 func (w *window) hidesHarm() bool {
-	return !w.stream.burst() && w.at.Sub(w.stream.lost).Abs() > Grace
+	return !w.stream.id.Pinned && w.at.Sub(w.stream.lost).Abs() > Grace
 }

@@ -17,11 +17,16 @@ const (
 )
 
 // Invitations bound the follow-ups that a receiver asks for.
-type Invitations struct{ limit *rate.Limiter }
+type Invitations struct {
+	limit *rate.Limiter
+	// AmidSettled says that senders decline most invitations, which are for the losses of settled links.
+	// The receiver cannot know which beforehand, so it gets those back.
+	AmidSettled bool
+}
 
 // NewInvitations returns those of a receiver that has no assignment yet.
 func NewInvitations() Invitations {
-	return Invitations{rate.NewLimiter(leastInvited, int(leastInvited*invitedBurst.Seconds()))}
+	return Invitations{limit: rate.NewLimiter(leastInvited, int(leastInvited*invitedBurst.Seconds()))}
 }
 
 // Assign sets the bound.
@@ -36,3 +41,10 @@ func (i Invitations) Assign(a *api.Assignment, now api.Instant) {
 
 // Allow reports whether one more may be invited, and if so counts it.
 func (i Invitations) Allow(now api.Instant) bool { return i.limit.AllowN(now.Time(), 1) }
+
+// Declined takes a sender's word that it sends no follow-up for an invitation.
+func (i Invitations) Declined(now api.Instant) {
+	if i.AmidSettled {
+		i.limit.AllowN(now.Time(), -1)
+	}
+}

@@ -63,25 +63,22 @@ type Ledger struct {
 	Mistimed api.Instant
 	// Stalls are taken off any delay. The caller adds to them before it passes in the arrivals.
 	Stalls unvouched.Stalls
-	// WarnsOfAll extends the warnings to trains of which little or nothing arrived.
-	WarnsOfAll bool
 	// Paused, if set, reports whether orders keep the host and a peer from talking.
 	Paused func(peer netip.Addr) bool
 	// Whole, if set, is told of each window of a rotation once all of its probes have arrived.
 	Whole func(t api.Tuple, window uint32)
 
-	ports       rotation.Ports
-	streams     streams
-	peers       map[netip.Addr]peer
-	now, swept  api.Instant
-	heard       map[netip.Addr]*tally.Series // by own address
-	usual       usualDelays
-	usualMapped usualDelays
-	reordered   api.Instant // when part of a train last came well apart from the rest
-	held        heldTrains
-	lulls       lulls
-	freeze      freeze
-	thawed      api.Instant // the end of the latest
+	ports      rotation.Ports
+	streams    streams
+	peers      map[netip.Addr]peer
+	now, swept api.Instant
+	heard      map[netip.Addr]*tally.Series // by own address
+	usual      usualDelays
+	reordered  api.Instant // when part of a train last came well apart from the rest
+	held       heldTrains
+	lulls      lulls
+	freeze     freeze
+	thawed     api.Instant // the end of the latest
 
 	windows map[windowKey]*window
 	queue   []*window // the same windows, oldest first
@@ -149,12 +146,12 @@ func (l *Ledger) Probes(a *wire.Arrival, at api.Instant) {
 		s.next++
 		l.Due += uint64(h.Count)
 		s.start += uint32(h.Count)
-		s.count(at, h.Count)
+		s.tally.Add(at, int(h.Count))
 		if a.N == int(h.Count) && len(a.Flips) == 0 && a.TTL == s.ttl && delay < Slow {
 			l.Counters.Received += uint64(a.N)
 			l.tellWhole(a)
-			if wait, timed := l.waited(s, anchor{at, h.Sent}, delay, timed); timed && !s.burst() {
-				l.timeClean(s, h.Size, anchor{at, h.Sent}, wait)
+			if timed && !s.id.Pinned {
+				l.timeClean(s, h.Size, anchor{at, h.Sent}, delay)
 			}
 			return
 		}
@@ -189,11 +186,7 @@ func (l *Ledger) stream(id Stream, h *wire.Header, at api.Instant) *stream {
 		if !id.Pinned {
 			from := l.peers[id.Src]
 			from.rotation = s
-			l.peers[id.Src] = from
-		}
-		s.mapped = id.Pinned && l.ports.Mapped(id.Incarnation)
-		if !s.burst() {
-			s.tally = l.series(id.Dst)
+			s.tally, l.peers[id.Src] = l.series(id.Dst), from
 			if h.Window > youngStream {
 				s.next, s.start = h.Window, h.Start()
 			}
@@ -213,6 +206,6 @@ func (l *Ledger) forgetIdleStreams(now api.Instant) {
 		if idle > streamIdle && l.peers[s.id.Src].rotation == s {
 			delete(l.peers, s.id.Src)
 		}
-		return idle > streamIdle || s.burst() && idle > recallFor
+		return idle > streamIdle || s.id.Pinned && idle > recallFor
 	})
 }

@@ -94,36 +94,21 @@ type timing struct {
 
 // timeClean learns from a train that lost nothing.
 func (l *Ledger) timeClean(s *stream, size uint16, first anchor, wait time.Duration) {
-	u := l.usualFor(s, size)
+	u := l.usual.of(size)
 	if u.add(wait, first.at); wait > api.Held(u.quiet()) {
 		l.held.add(s, first)
 	}
 }
 
-// usualFor keeps the wheels apart, since their trains differ in length.
-func (l *Ledger) usualFor(s *stream, size uint16) *usualDelay {
-	if s.mapped {
-		return l.usualMapped.of(size)
-	}
-	return l.usual.of(size)
-}
-
-// waited takes how an arrival compared with its own stream. All of a pinned stream may stand in one queue,
-// so that is compared with the large wheel too, which takes other paths.
-func (l *Ledger) waited(s *stream, arrival anchor, delay time.Duration, timed bool) (time.Duration, bool) {
-	if !s.id.Pinned {
-		return delay, timed
-	}
-	r := l.peers[s.id.Src].rotation
-	if r == nil || r.best.at <= l.Mistimed || arrival.at.Sub(r.best.at) >= 2*time.Second {
-		return delay, timed && s.mapped
-	}
-	return max(delay, arrival.at.Sub(r.best.due(arrival.sent))), true
-}
-
 // timeArrival takes part of a window, and how it compared with its own stream.
+// All of a pinned stream may stand in one queue, so it is compared with the rotation, which takes other paths.
 func (l *Ledger) timeArrival(w *window, arrival anchor, delay time.Duration, timed bool) {
-	delay, timed = l.waited(w.stream, arrival, delay, timed)
+	if id := w.stream.id; id.Pinned {
+		r := l.peers[id.Src].rotation
+		if timed = r != nil && r.best.at > l.Mistimed && arrival.at.Sub(r.best.at) < 2*time.Second; timed {
+			delay = max(delay, arrival.at.Sub(r.best.due(arrival.sent)))
+		}
+	}
 	if w.first.at == 0 {
 		w.first, w.wait, w.timed = arrival, delay, timed
 	}
@@ -135,14 +120,14 @@ func (l *Ledger) timeArrival(w *window, arrival anchor, delay time.Duration, tim
 func (l *Ledger) timeQueue(w *window) {
 	const soon = 300 * time.Millisecond
 	s := w.stream
-	if s.burst() || w.first.at <= l.Mistimed {
+	if s.id.Pinned || w.first.at <= l.Mistimed {
 		return
 	}
 	if s.next-w.number >= 2 && s.best.at.Sub(w.first.at).Abs() <= soon {
 		more := max(w.first.at.Sub(s.best.due(w.first.sent))-w.wait, 0)
 		w.wait, w.longest, w.timed = w.wait+more, w.longest+more, true
 	}
-	if w.wait > api.Held(l.usualFor(w.stream, w.size).quiet()) {
+	if w.wait > api.Held(l.usual.of(w.size).quiet()) {
 		if shorter, longer := l.held.compare(w); shorter+longer > w.shorter+w.longer {
 			w.shorter, w.longer = shorter, longer
 		}
@@ -151,7 +136,7 @@ func (l *Ledger) timeQueue(w *window) {
 
 // queueSign returns nil unless the window's survivors could be timed.
 func (l *Ledger) queueSign(w *window) *api.Queue {
-	u := l.usualFor(w.stream, w.size)
+	u := l.usual.of(w.size)
 	if _, known := u.get(); !w.timed || !known {
 		return nil
 	}
@@ -169,6 +154,6 @@ func (l *Ledger) queueSign(w *window) *api.Queue {
 // queued reports whether the window was clearly slower than the clean ones.
 func (l *Ledger) queued(w *window) bool {
 	const margin = 20 * time.Microsecond
-	usual, known := l.usualFor(w.stream, w.size).get()
+	usual, known := l.usual.of(w.size).get()
 	return w.timed && known && w.wait > usual+usual/4+margin
 }

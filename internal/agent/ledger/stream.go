@@ -34,12 +34,9 @@ type stream struct {
 	heard  api.Instant
 	best   anchor        // the quickest recent arrival
 	behind time.Duration // the delay that has lasted so long that best has it too
-	tally  *tally.Series // nil for a burst
-	mapped bool          // it is of the small wheel
+	tally  *tally.Series // nil for a pinned stream
 
 	wordless wordless
-	// before is a mapped stream's latest earlier trace. It stands in for trains that get no answer of their own.
-	before *api.Path
 
 	// Windows from leftFrom up to leftEnd are known to have left their sender whole.
 	leftFrom, leftEnd uint32
@@ -51,16 +48,6 @@ type stream struct {
 	nextCall          api.Instant   // when it may next be asked for a sign of life
 
 	ttl uint8 // a copy of the sender's usual TTL
-}
-
-// burst reports whether the stream is a retest or a follow-up, which belongs to neither wheel.
-func (s *stream) burst() bool { return s.id.Pinned && !s.mapped }
-
-// count adds a train of the large wheel to the tally. The small wheel's are counted by their senders.
-func (s *stream) count(at api.Instant, probes uint8) {
-	if !s.mapped {
-		s.tally.Add(at, int(probes))
-	}
 }
 
 // anchor ties the sender's clock to the receiver's, for a moment.

@@ -28,9 +28,18 @@ type Output struct {
 	Warnings []api.Hit
 	// Excuses are the receiver's own trouble that has now cost probes.
 	Excuses []unvouched.Span
-	Unheard []api.Unheard
+	// Doubtful are the losses that the receiver can neither vouch for nor explain.
+	Doubtful []Doubtful
+	Unheard  []api.Unheard
 	// Harm is when the trains in Hits were harmed.
 	Harm Harm
+}
+
+// Doubtful is the part of a train that went missing during unvouched.Span.Doubtful trouble.
+type Doubtful struct {
+	At     api.Instant
+	Probes int
+	Why    string
 }
 
 // Step moves every open window on. All that arrived before now must have been passed in.
@@ -109,6 +118,7 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 	switch mtu := l.MTUs[w.stream.id.Dst]; {
 	case !l.listened(w, from, until):
 		l.excuse(w.stream, from, until)
+		l.doubt(w, from, until)
 		w.stream.tally.Void(w.earliestHarm(), w.at)
 		l.close(w, &l.Counters.HostSide)
 	case mtu > 0 && w.received() == 0 && int(w.size)+wire.Overhead(w.stream.id.Src) > mtu:
@@ -119,7 +129,7 @@ func (l *Ledger) judgeLoss(w *window, now api.Instant) {
 			l.giveUp(w)
 		}
 	case now < until || now < w.at.Add(w.stream.hold) || l.Covered < w.at || l.freeze.likely:
-		if !w.warned && w.vouch == wire.Left && (w.mostlyArrived() || l.WarnsOfAll && w.gap == nil) {
+		if !w.warned && w.vouch == wire.Left && w.mostlyArrived() {
 			w.warned = true
 			l.out.Warnings = append(l.out.Warnings, l.hit(w, api.Loss, w.missing(), w.at))
 		}
@@ -184,10 +194,17 @@ func (l *Ledger) excuse(s *stream, from, until api.Instant) {
 	}
 }
 
+func (l *Ledger) doubt(w *window, from, until api.Instant) {
+	if trouble := l.blind(w.stream); w.received() > 0 && trouble.OnlyDoubtful(from, until) {
+		span, _ := trouble.During(from, until)
+		l.out.Doubtful = append(l.out.Doubtful, Doubtful{w.at, w.missing(), span.Detail})
+	}
+}
+
 // judgeDelay reports a sample of the complete windows that were late.
 func (l *Ledger) judgeDelay(w *window, now api.Instant) {
 	if w.stage == waiting {
-		if w.timed && !w.stream.burst() {
+		if w.timed && !w.stream.id.Pinned {
 			l.timeClean(w.stream, w.size, w.first, w.wait)
 		}
 		if w.late == 0 || !l.delayHits.Take(now.Time()) {
@@ -230,11 +247,7 @@ func (l *Ledger) hit(w *window, kind api.Kind, harmed int, at api.Instant) api.H
 	h := id.header(wire.KindProbe, w.number)
 	hit := api.Hit{
 		Kind: kind, Tuple: h.Slot(l.ports, id.Src, id.Dst).Tuple, DSCP: w.dscp, Size: int(w.size) + wire.Overhead(id.Src),
-		Trains: 1, Sent: int(w.count), Harmed: harmed, At: at, Path: w.path, Before: w.before,
-		Retest: w.stream.burst(), Mapped: w.stream.mapped,
-	}
-	if before := w.stream.before; hit.Before == nil && before != nil && before.At < w.at {
-		hit.Before = before
+		Trains: 1, Sent: int(w.count), Harmed: harmed, At: at, Path: w.path, Retest: id.Pinned, Before: w.before,
 	}
 	if kind == api.Loss {
 		hit.FollowUp, hit.Queue = int(w.followUp), l.queueSign(w)

@@ -118,7 +118,7 @@ func (l *Ledger) reveal(s *stream, h *wire.Header, at api.Instant) {
 	g := &gap{anchor: s.best, probes: int(h.Start() - s.start)}
 	l.Due += uint64(g.probes)
 	since := max(s.heard, at.Add(-2*Grace))
-	if s.burst() {
+	if s.id.Pinned {
 		since = at.Add(-revealLag) // it has no earlier visit
 	}
 	// After its own trouble a receiver need not ask: it could not vouch anyway.
@@ -145,7 +145,7 @@ func (l *Ledger) reveal(s *stream, h *wire.Header, at api.Instant) {
 func (l *Ledger) describe(w *window, count, dscp uint8, size uint16) {
 	w.count, w.dscp, w.size = count, dscp, size
 	if w.gap != nil {
-		w.stream.count(w.at, count)
+		w.stream.tally.Add(w.at, int(count))
 	}
 	l.leaveGap(w, &l.Counters.Unknown)
 }

@@ -56,6 +56,7 @@ type task struct {
 func (t *Tester) Start(order api.Task, now api.Instant) {
 	k := &task{Task: order, began: now, after: newTracing(order.Traces, order.TraceWait)}
 	k.result = api.TaskResult{ID: order.ID, Sent: make([]api.BurstCount, len(order.Send)), Paths: k.after.paths}
+	k.result.Sized = len(order.Send) > 0
 	t.running = append(t.running, k)
 }
 
@@ -89,6 +90,7 @@ func (t *Tester) Step(h Host, now api.Instant) {
 			}
 		}
 		k.result.Merged, k.result.Covered = t.merged, h.Covered(own, counted, k.sent)
+		k.result.PortNames = k.after.names
 		t.results = append(t.results, k.result)
 		return true
 	})

@@ -3,7 +3,9 @@ package linktest
 import (
 	"math/bits"
 	"net/netip"
+	"slices"
 	"time"
+	"unicode/utf8"
 
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
@@ -21,6 +23,7 @@ const (
 type tracing struct {
 	wanted []api.TraceTask
 	paths  []api.Path
+	names  []string // of the ports in paths
 	index  map[api.Tuple]int
 	wait   time.Duration
 
@@ -72,6 +75,14 @@ func (k *tracing) reply(r wire.Reply) {
 		if path := &k.paths[i]; path.Asked&(1<<(r.Distance-1)) != 0 && !path.Hops[r.Distance-1].IsValid() {
 			path.Answer(r.Distance-1, r.From, r.Port)
 			k.missing--
+			k.noteName(r.PortName)
 		}
+	}
+}
+
+func (k *tracing) noteName(port string) {
+	const most = 16
+	if port != "" && len(k.names) < most && utf8.ValidString(port) && !slices.Contains(k.names, port) {
+		k.names = append(k.names, port)
 	}
 }

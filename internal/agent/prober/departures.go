@@ -11,6 +11,9 @@ import (
 	"dropsight/internal/clock"
 )
 
+// linger is how long sends stay in question.
+const linger = time.Minute
+
 // stamper is Sockets that can tell whether their sends left the host.
 type stamper interface {
 	WatchDepartures() (*hostnet.Departures, error)
@@ -18,16 +21,19 @@ type stamper interface {
 
 // departures tells whether the host dropped probes on their way out. It has sends stamped only where that is in question:
 // while something on the way can drop silently, and for a minute after a qdisc has dropped anybody's packet
-// or has seemed to hold a probe.
+// or has seemed to hold a probe. Behind a qdisc that splits trains, stamps need a send for each probe, which takes
+// several times the CPU. So there it also waits until a probe has been lost.
 type departures struct {
 	sockets stamper // nil if they cannot
 	egress  hostnet.Egress
 
-	stamps  *hostnet.Departures // nil unless in question
-	opened  time.Duration       // of stamps
-	needed  time.Duration       // until when, for a qdisc's drops
-	waiting time.Duration       // likewise, for sends that are held beside a silent neighbour
-	missing []netip.Addr        // whose sends did not leave, since the last check
+	stamps    *hostnet.Departures // nil unless in question
+	opened    time.Duration       // of stamps
+	needed    time.Duration       // until when, for a qdisc's drops
+	waiting   time.Duration       // likewise, for sends that are held beside a silent neighbour
+	suspected time.Duration       // likewise, for probes that have gone missing
+	single    bool                // they have, beside the drops of a qdisc that splits trains
+	missing   []netip.Addr        // whose sends did not leave, since the last check
 }
 
 // follow starts afresh if the way out has changed, since stamps may no longer come.
@@ -40,7 +46,8 @@ func (d *departures) follow(e hostnet.Egress) {
 }
 
 func (d *departures) wanted(now time.Duration) bool {
-	return d.sockets != nil && !d.egress.Diverted && (d.egress.Silent != "" || d.egress.Whole && now < d.needed || now < d.waiting)
+	inQuestion := d.egress.Silent != "" || d.egress.Whole && now < d.needed || now < d.waiting || d.single
+	return d.sockets != nil && !d.egress.Diverted && inQuestion
 }
 
 func (d *departures) stamp(on bool) {
@@ -78,13 +85,15 @@ func (d *departures) exact() bool {
 
 // singly reports whether each probe must be a send of its own: the host would cut a train up, and can then drop a part that has no stamp.
 func (d *departures) singly() bool {
-	return d.stamps != nil && d.egress.Silent != "" && !d.egress.Whole
+	return d.stamps != nil && (d.egress.Silent != "" || d.single) && !d.egress.Whole
 }
+
+// suspect says that probes have gone missing, here or further on.
+func (d *departures) suspect(now time.Duration) { d.suspected = now + linger }
 
 // amend puts what stamps show in the place of a check's guesses. In its time, qdiscs dropped so many packets.
 // Only stamps tell a probe in a qdisc from one that waits for a dead neighbour.
 func (d *departures) amend(c *engine.Check, queued uint64, now time.Duration) {
-	const linger = time.Minute
 	if queued > 0 || len(c.Held) > 0 {
 		d.needed = now + linger
 	}
@@ -99,6 +108,11 @@ func (d *departures) amend(c *engine.Check, queued uint64, now time.Duration) {
 		c.Outbound += queued
 	}
 	c.Held, d.missing = append(c.Held, d.missing...), nil
+	single := !d.egress.Whole && d.egress.Silent == "" && now < min(d.needed, d.suspected)
+	if single && !d.single {
+		d.opened = now // earlier stamps stood for whole trains
+	}
+	d.single = single
 	d.stamp(d.wanted(now))
 }
 

@@ -2,19 +2,31 @@ package prober
 
 import (
 	"os"
-	"syscall"
+	"runtime"
+	"sync"
 	"testing"
-	"time"
 
 	"dropsight/internal/must"
 )
 
-func TestAContinuedProcessKnows(t *testing.T) {
-	continued()
-	must.Do(syscall.Kill(os.Getpid(), syscall.SIGCONT))
-	for began := time.Now(); !continued(); time.Sleep(time.Millisecond) {
-		if time.Since(began) > 10*time.Second {
-			t.Fatal("it does not")
-		}
+func TestRunDelayFollowsNewThreads(t *testing.T) {
+	var r runDelays
+	before, known := r.total(), len(r.files)
+	var started sync.WaitGroup
+	done := make(chan struct{})
+	defer close(done)
+	for range known + 1 {
+		started.Add(1)
+		go func() {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			started.Done()
+			<-done
+		}()
+	}
+	started.Wait()
+	threads := len(must.Get(os.ReadDir("/proc/self/task")))
+	if after := r.total(); after <= before || len(r.files) < threads {
+		t.Errorf("the delay went from %v to %v, in %d files for %d threads", before, after, len(r.files), threads)
 	}
 }

@@ -18,8 +18,7 @@ type acks struct {
 	// Late visits move on to one of these, by whether the peer was reminded within remindBy.
 	reminded, unreminded []visit
 	waiting              []wait
-	untold               []visit  // late ones that may yet need a train to remind their peers, oldest first
-	unreached            []Window // see Sender.Unreached
+	untold               []visit // late ones that may yet need a train to remind their peers, oldest first
 	turn                 int
 
 	due    api.Instant // visits that ended by then have had time for their acks
@@ -61,9 +60,6 @@ func (s *Sender) Ack(ack *wire.Arrival, at api.Instant) {
 	r := st.find(ack.Header.Window)
 	if r != nil && int64(ack.Header.Echo()-uint32(r.sent)) < s.AckWait().Microseconds() { // a closer is sent later
 		r.acked = true
-	}
-	if r != nil && st.flow != nil && ack.Header.AcksTrain() {
-		st.flow.arrived = max(st.flow.arrived, r.sent)
 	}
 	if s.streams[st.pair].answered = at; st.covers(ack.Header.Window) {
 		return
@@ -170,7 +166,7 @@ func (s *Sender) Unanswered(now api.Instant, listening func(netip.Addr, api.Inst
 		w := s.window(st, v.window, record{})
 		out = append(out, Unanswered{api.Unanswered{
 			Tuple: w.Tuple, Size: int(v.size) + wire.Overhead(st.src), Trains: v.trains, Sent: v.probes, At: v.first, Lasted: v.last.Sub(v.first), Before: w.Before,
-			Channel: v.channel, Mapped: st.flow != nil,
+			Channel: v.channel,
 		}, w.Route})
 		if v.last.Sub(v.first) > drawnOut {
 			out[len(out)-1].Until = v.last

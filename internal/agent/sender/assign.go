@@ -15,8 +15,6 @@ import (
 type source struct {
 	sent  tally.Series
 	rates []float32 // as in api.Tally
-	// mapped is the part of its small wheel that is in use.
-	mapped float64
 }
 
 // route is the way from a source to a rack.
@@ -54,7 +52,6 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 	s.rate, s.peers = 0, s.peers[:0]
 	var peers []rotation.Peer
 	var bytes float64 // a second
-	firstOf := rackPositions(roster)
 	for _, src := range a.Sources {
 		from := s.source(src.Addr)
 		from.rates = make([]float32, len(roster.Racks))
@@ -64,7 +61,7 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 				continue
 			}
 			way := &route{trace.Route{Rack: share.Rack, Hops: share.Hops, KeyHops: share.KeyHops, Bundled: share.Bundled}, from}
-			for i, dst := range roster.Racks[share.Rack] {
+			for _, dst := range roster.Racks[share.Rack] {
 				if absent[dst] {
 					continue
 				}
@@ -74,7 +71,6 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 					s.silent.trickle = append(s.silent.trickle, st)
 					continue
 				}
-				st.position = firstOf[share.Rack] + i
 				s.peers = append(s.peers, st)
 				peers = append(peers, rotation.Peer{Src: src.Addr, Dst: dst, Weight: share.Rate})
 				from.rates[share.Rack] = float32(share.Rate / train)
@@ -92,7 +88,6 @@ func (s *Sender) Assign(roster *api.Roster, a *api.Assignment, now api.Instant) 
 	toGone := func(v visit) bool { return gone(v.stream) }
 	s.visits, s.bursts.running = slices.DeleteFunc(s.visits, toGone), slices.DeleteFunc(s.bursts.running, toGone)
 	s.acks.forget(gone)
-	s.planSmallWheels(roster, peers)
 }
 
 func (s *Sender) slowDown(factor float64) {

@@ -12,7 +12,7 @@ const (
 	closerEvery = 250 * time.Millisecond
 	closeFor    = 10 * time.Second // after that, the next visit has to carry the summary
 	// Closers are at most this share of a tick's trains, so that an outage cannot multiply the load.
-	trainsPerCloser, flowsPerCloser = 3, 16
+	trainsPerCloser = 3
 	// overdueAfter is when the peer is told that its ack has not come.
 	overdueAfter = 600 * time.Millisecond
 	// A visit that lasts over drawnOut is reported with its end, from which api.HeardWithin then counts.
@@ -50,7 +50,6 @@ func (s *Sender) sendClosers(trains int, now api.Instant) {
 	a := &s.acks
 	s.collect(now.Add(-s.AckWait()))
 	a.sortLate(now)
-	a.unreached = nil
 	a.waiting = slices.DeleteFunc(a.waiting, func(w wait) bool {
 		w.stream.waiting = w.stream.owed != 0 && now.Sub(w.stream.lastSent()) <= closeFor
 		return !w.stream.waiting
@@ -58,36 +57,19 @@ func (s *Sender) sendClosers(trains int, now api.Instant) {
 	// A first closer shows the peer a lost train, and a first reminder shows it a lost ack. Those take turns to go first.
 	urgent := [...]func(*wait) bool{
 		func(w *wait) bool { return w.closers == 0 },
-		func(w *wait) bool { return w.stream.needsReminder(now) },
+		func(w *wait) bool { return w.stream.overdue(now) && w.stream.reminded <= w.stream.lastSent() },
 	}
 	a.turn ^= 1
 	budget := max(1+int(s.Pace), int(s.Pace*float64(trains))/trainsPerCloser)
-	budget += int(s.Pace*float64(len(s.flows.open))) / flowsPerCloser
 	for _, wanted := range [...]func(*wait) bool{urgent[a.turn], urgent[a.turn^1], nil} {
 		for i := len(a.waiting) - 1; i >= 0 && budget > 0; i-- {
 			w := &a.waiting[i]
-			late := w.stream.flow != nil || now.Sub(w.stream.lastSent()) >= s.AckWait() // a flow never rests
-			if w.due <= now && late && (wanted == nil || wanted(w)) {
-				s.noteUnreached(w)
+			if w.due <= now && now.Sub(w.stream.lastSent()) >= s.AckWait() && (wanted == nil || wanted(w)) {
 				s.sendCloser(w)
 				w.due = now.Add(closerEvery)
 				budget--
 			}
 		}
-	}
-}
-
-func (st *stream) needsReminder(now api.Instant) bool {
-	if st.flow != nil {
-		return st.overdue(now) && now.Sub(st.reminded) >= overdueAfter
-	}
-	return st.overdue(now) && st.reminded <= st.lastSent()
-}
-
-// noteUnreached comes before a closer.
-func (s *Sender) noteUnreached(w *wait) {
-	if st := w.stream; w.closers == 1 && !st.pinned() && s.plan.Mapping != nil {
-		s.acks.unreached = append(s.acks.unreached, s.window(st, st.next-1, *st.find(st.next - 1)))
 	}
 }
 

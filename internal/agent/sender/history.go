@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -26,9 +25,7 @@ type pair struct{ src, dst netip.Addr }
 type stream struct {
 	pair
 	route *route
-	// One of these is set if the stream is pinned.
-	burst *burst
-	flow  *Flow
+	burst *burst   // set if the stream is pinned
 	log   []record // of the windows just before next
 	closing
 
@@ -38,8 +35,6 @@ type stream struct {
 	prevCount uint8
 	ttl       uint8 // with which the peer's latest message came, or zero
 	planned   bool
-	maps      bool // the peer takes mapped trains
-	position  int  // of the peer in the roster
 }
 
 type record struct {
@@ -74,11 +69,9 @@ func (st *stream) find(window uint32) *record {
 	return &st.log[len(st.log)-int(back)]
 }
 
-func (st *stream) pinned() bool { return st.burst != nil || st.flow != nil }
-
 // header names one of the stream's windows.
 func (st *stream) header(kind wire.Kind, window uint32) wire.Header {
-	return wire.Header{Kind: kind, Pinned: st.pinned(), Incarnation: st.id, Window: window}
+	return wire.Header{Kind: kind, Pinned: st.burst != nil, Incarnation: st.id, Window: window}
 }
 
 // summary starts the header of the stream's next window, or of a closer.
@@ -86,9 +79,7 @@ func (st *stream) summary(kind wire.Kind, wantsAck bool, now api.Instant) wire.H
 	h := st.header(kind, st.next)
 	h.PrevStart, h.PrevCount, h.Sent = st.prevStart, st.prevCount, uint32(now)
 	h.Closing = wantsAck && kind == wire.KindProbe
-	// A flow's train would take the reminder down the path that has just failed.
-	h.Overdue = wantsAck && st.overdue(now) && (st.flow == nil || kind == wire.KindCloser)
-	if h.Overdue {
+	if h.Overdue = wantsAck && st.overdue(now); h.Overdue {
 		st.reminded = now
 	}
 	return h
@@ -118,7 +109,7 @@ func (s *Sender) lookUp(a *wire.Arrival) *stream {
 	p, h := pair{a.Tuple.Dst, a.Tuple.Src}, &a.Header
 	st := s.streams[p]
 	if h.Pinned {
-		st = cmp.Or(s.flows.streams[h.Incarnation], s.bursts.streams[h.Incarnation])
+		st = s.bursts.streams[h.Incarnation]
 	}
 	if st == nil || st.id != h.Incarnation || st.pair != p {
 		return nil
@@ -143,14 +134,14 @@ type Window struct {
 // DSCP returns the window's class.
 func (w *Window) DSCP() uint8 { return w.dscp }
 
+// Probes returns how many the window has.
+func (w *Window) Probes() int { return int(w.count) }
+
 // Size returns the length of the window's payloads.
 func (w *Window) Size() int { return int(w.size) }
 
 // Pinned reports whether the window was part of a burst.
 func (w *Window) Pinned() bool { return w.stream.burst != nil }
-
-// Flow returns the flow that the window was part of, or nil.
-func (w *Window) Flow() *Flow { return w.stream.flow }
 
 // Windows looks up the window that a peer asks about, and up to more after it.
 // It returns none if the first is forgotten or from another run.

@@ -3,7 +3,6 @@
 //
 // A visit is a few windows to one peer, one a tick. Each window carries the summary of the one
 // before. The last wants an ack; without one, closers carry its summary until it is heard.
-// A flow is a steady run of visits on one five-tuple, on a pinned stream. Flows make up the small wheel.
 // A burst is a visit that keeps to one five-tuple, on a pinned stream of its own.
 package sender
 
@@ -62,10 +61,6 @@ type Sender struct {
 	peers   []*stream // those in the plan, as the order numbers them
 	order   rotation.Order
 
-	smallWheels []SmallWheel
-	assigned    uint64 // counts the calls of Assign
-	flows       flows
-
 	credit    float64 // probes that may be sent
 	ticked    api.Instant
 	visits    []visit
@@ -97,7 +92,6 @@ func New(net Network, ports rotation.Ports, incarnation uint32) *Sender {
 		Pace: 1, Meter: Meter{Network: net}, ports: ports, incarnation: incarnation,
 		streams: map[pair]*stream{}, sources: map[netip.Addr]*source{}, watched: watched{},
 		followUps: followUps{rests: map[string]rest{}},
-		flows:     flows{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
 		bursts:    bursts{streams: map[uint32]*stream{}, serial: uint16(incarnation)},
 	}
 }
@@ -110,7 +104,7 @@ func (s *Sender) Tick(now api.Instant) error {
 	s.credit = min(s.credit+rate*now.Sub(s.ticked).Seconds(), rate*3*s.plan.Tick.Seconds())
 	s.ticked = now
 
-	err := cmp.Or(s.sendReminders(now), s.sendBursts(now), s.sendFlows(now))
+	err := cmp.Or(s.sendReminders(now), s.sendBursts(now))
 	idle := len(s.visits) == 0
 	// A visit that has begun is finished, even if the plan has run out of peers.
 	for i := 0; (s.credit > 0 || len(s.peers) == 0) && s.Meter.room(now); i++ {
@@ -147,7 +141,6 @@ func (s *Sender) sendRotation(v *visit) error {
 		}
 	}
 	s.credit -= float64(count)
-	count = s.besideSmallWheel(st, count)
 	s.recent.add(st)
 	r, err := s.sendWindow(v, &slot, count, size, s.class(st.next))
 	if sent := &st.route.source.sent; r.refused {
@@ -208,7 +201,9 @@ func (s *Sender) sendWindow(v *visit, slot *rotation.Slot, count, size int, dscp
 func (s *Sender) sendTrain(h *wire.Header, slot *rotation.Slot) error {
 	h.Unsegmented = s.Meter.MaxSegments() == 1
 	s.buf = wire.Train(s.buf, h, slot, &s.plan.Keys[0])
-	err := s.Meter.sendTrain(wire.Outgoing{Tuple: slot.Tuple, DSCP: h.DSCP, TTL: wire.TTL, Payload: s.buf}, int(h.Size), h.Unsegmented)
+	out := wire.Outgoing{Tuple: slot.Tuple, DSCP: h.DSCP, TTL: wire.TTL, Payload: s.buf}
+	out.ECT = slices.Contains(s.plan.ECT, int(h.DSCP))
+	err := s.Meter.sendTrain(out, int(h.Size), h.Unsegmented)
 	if err == nil && h.Kind == wire.KindProbe {
 		s.Sent += uint64(h.Count)
 	}
@@ -241,8 +236,16 @@ func (s *Sender) SendTest(b api.Burst, test uint16, window uint32) (probes int, 
 	slot := h.Slot(s.ports, t.Src, t.Dst)
 	if b.FullSize {
 		slot.Band = rotation.Full
+	} else if b.Band != 0 {
+		slot.Band = min(rotation.Band(b.Band), rotation.Full)
 	}
 	count, size := s.shape(&slot)
+	if b.Size != 0 {
+		if size = b.Size - wire.Overhead(t.Src); size < wire.MinSize || size > s.largest(t.Src) {
+			return 0, nil
+		}
+		count = s.Meter.shorten(t, s.fit(rotation.Count(s.train(), size, size >= rotation.LongFrom)), size)
+	}
 	count = min(count, b.Probes)
 	h.Count, h.Size = uint8(count), uint16(size)
 	return count, s.sendTrain(&h, &slot)

@@ -16,7 +16,12 @@ const (
 	sampling
 )
 
-const ownRack = -1
+// A Linux router gives each asker a burst of 6 replies, then 1 a second.
+const (
+	askerRate  = 1
+	askerBurst = 6
+	ownRack    = -1
+)
 
 type budget struct {
 	replies *rate.Limiter

@@ -21,3 +21,15 @@ func TestAHushHoldsBackOnlyWhatATotalLossSetsOff(t *testing.T) {
 		t.Error("surveys do not resume")
 	}
 }
+
+func TestQuietHoldsBackEveryTrace(t *testing.T) {
+	tr, now, way := New(func(wire.Outgoing) error { return nil }), api.Instant(1e6), Route{Hops: 3, KeyHops: 2}
+	tr.SetBudget(100, 100)
+	tr.Quiet(now)
+	if tr.Start(api.Tuple{SrcPort: 1}, 0, way, wire.Faint, now, now) != nil {
+		t.Error("a faint hit is traced")
+	}
+	if tr.Start(api.Tuple{SrcPort: 1}, 0, way, wire.Faint, now, now.Add(quietFor)) == nil {
+		t.Error("traces do not resume")
+	}
+}

@@ -25,6 +25,8 @@ const (
 	exhausted, yieldFor = 3, time.Second
 	// hushFor lasts from one volley to the next.
 	hushFor = 400 * time.Millisecond
+	// quietFor lasts from one round of the search for the cabling to the next.
+	quietFor = 2 * time.Second
 )
 
 // Route is what the plan knows about the way to a rack.
@@ -46,6 +48,7 @@ type Trace struct {
 	dscp    uint8
 	route   Route
 	urgency wire.Urgency
+	salt    uint64 // the same in all its probes, so that they take one path
 	rounds  int
 	sent    api.Instant // the latest round
 	path    api.Path
@@ -64,7 +67,17 @@ func (t *Trace) Whole() bool {
 	return t.answered()&key == key && t.answered() != 0
 }
 
-func (t *Trace) answered() uint16 { return answered(&t.path) }
+// Answered reports whether any hop has answered.
+func (t *Trace) Answered() bool { return t.answered() != 0 }
+
+func (t *Trace) answered() (mask uint16) {
+	for i, hop := range t.path.Hops {
+		if hop.IsValid() {
+			mask |= 1 << i
+		}
+	}
+	return mask
+}
 
 // Tracer is not safe for concurrent use.
 type Tracer struct {
@@ -79,6 +92,7 @@ type Tracer struct {
 	silentAt api.Instant // the latest of those
 	yields   api.Instant // until then such traces give way
 	hushed   api.Instant // until then surveys and the traces of lost trains do
+	quiet    api.Instant // until then all traces do
 	named    bool        // some switch has named the port that a probe came in by
 }
 
@@ -118,6 +132,9 @@ func (tr *Tracer) givesWay(now api.Instant) bool {
 // which a total loss sets off, would take each as it comes.
 func (tr *Tracer) Hush(now api.Instant) { tr.hushed = now.Add(hushFor) }
 
+// Quiet leaves all the switches' replies to the search for the cabling for a while.
+func (tr *Tracer) Quiet(now api.Instant) { tr.quiet = now.Add(quietFor) }
+
 // Survey traces a five-tuple from end to end, if the budget has room to spare.
 func (tr *Tracer) Survey(tuple api.Tuple, dscp uint8, route Route, now api.Instant) *Trace {
 	return tr.start(&Trace{tuple: tuple, dscp: dscp, route: route, urgency: surveying}, route.all(), now)
@@ -129,12 +146,13 @@ func (tr *Tracer) Sample(tuple api.Tuple, dscp uint8, route Route, now api.Insta
 }
 
 func (tr *Tracer) start(t *Trace, hops uint16, now api.Instant) *Trace {
-	if now < tr.hushed && (t.urgency == wire.Whole || t.urgency == surveying) {
+	if now < tr.quiet || now < tr.hushed && (t.urgency == wire.Whole || t.urgency == surveying) {
 		return nil
 	}
 	if tr.named {
 		t.route.KeyHops, hops = t.route.KeyHops|t.route.Bundled, hops|t.route.Bundled
 	}
+	t.salt = uint64(now)
 	t.path = api.Path{At: now, Hops: make([]netip.Addr, bits.Len16(t.route.all()))}
 	if !tr.ask(t, hops, now) {
 		return nil
@@ -148,7 +166,7 @@ func (tr *Tracer) start(t *Trace, hops uint16, now api.Instant) *Trace {
 func (tr *Tracer) ask(t *Trace, hops uint16, now api.Instant) (asked bool) {
 	for hops = tr.budget.take(t, hops&t.route.all(), now); hops != 0; hops &= hops - 1 {
 		i := bits.TrailingZeros16(hops)
-		if tr.send(wire.TraceProbe(t.tuple, t.dscp, uint8(i+1))) == nil {
+		if tr.send(wire.SaltedTraceProbe(t.tuple, t.dscp, uint8(i+1), t.salt)) == nil {
 			t.path.Asked |= 1 << i
 			asked = true
 		}

@@ -33,6 +33,7 @@ const (
 // Tracer sends from one address.
 type Tracer struct {
 	DSCP uint8
+	Salt uint64 // chooses the payload of its probes
 	// Wait is how long replies may take, and Slowest the longest that one has.
 	Wait, Slowest time.Duration
 
@@ -73,7 +74,7 @@ type Hop struct {
 // Ask sends a probe for each hop, back to back, and returns who answered. A hop may be asked for more than once.
 func (t *Tracer) Ask(ctx context.Context, hops []Hop) (map[Hop][]netip.Addr, error) {
 	for _, h := range hops {
-		if err := t.sockets.Send(wire.TraceProbe(h.Tuple, t.DSCP, uint8(h.Distance))); err != nil {
+		if err := t.sockets.Send(wire.SaltedTraceProbe(h.Tuple, t.DSCP, uint8(h.Distance), t.Salt)); err != nil {
 			return nil, fmt.Errorf("send to %s: %w", h.Tuple.Dst, err)
 		}
 	}

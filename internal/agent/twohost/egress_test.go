@@ -1,6 +1,7 @@
 package twohost
 
 import (
+	"os"
 	"testing"
 	"time"
 	"unsafe"
@@ -86,5 +87,37 @@ func TestOthersSendsStayZeroCopyWhileAQdiscDrops(t *testing.T) {
 	close(done)
 	if n := <-counts; n[0] < 100 || n[1] > 0 {
 		t.Errorf("%d of %d sends were copied", n[1], n[0])
+	}
+}
+
+func TestAShaperThatDropsOtherTrafficHidesNoLoss(t *testing.T) {
+	for name, lossy := range map[string]bool{"a lossy link": true, "a healthy link": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			caller, router := twoHosts(t)
+			caller.sh("%s; tc qdisc replace dev eth0 parent 1:2 tbf rate 100kbit burst 2k limit 2k", busyClass)
+			flood(t, caller, 0, "198.18.0.1:9")
+			if lossy {
+				router.sh(dropFrom, "swp0")
+			}
+			r := call(t, caller, listenerAddr, Settings{Rate: 5000, MTU: 1500, Duration: 5 * time.Second})
+			if lossy && r.Out.Counters.Lost < 100 || !lossy && !r.Clean() {
+				t.Errorf("got %+v", r)
+			}
+		})
+	}
+}
+
+func TestSendsThatIPsecDiscardsAreNotLoss(t *testing.T) {
+	if _, err := os.Stat("/proc/net/xfrm_stat"); err != nil {
+		t.Skip("the kernel does not count them")
+	}
+	t.Parallel()
+	caller, _ := twoHosts(t)
+	const policy = "ip xfrm policy add dst " + listenerAddr + " proto udp dir out tmpl proto esp mode transport"
+	caller.sh("(sleep 3; %s; sleep 1; ip xfrm policy flush) >/dev/null 2>&1 &", policy)
+	r := call(t, caller, listenerAddr, Settings{Rate: 5000, MTU: 1500, Duration: 5 * time.Second})
+	if r.Out.Counters.Lost+r.In.Counters.Lost > 0 || !r.had(r.Out.From, api.DoubtfulLoss) {
+		t.Errorf("got %+v", r)
 	}
 }

@@ -26,6 +26,8 @@ type Span struct {
 	Exact bool
 	// Whole says that the trouble took all that came in its time, and so no probe of a train that came before or after.
 	Whole bool
+	// Doubtful says that the trouble keeps the host from vouching, but does not explain the loss of part of a train.
+	Doubtful bool
 }
 
 // Log is a host's recent trouble. The zero value has none.
@@ -57,7 +59,7 @@ func (l *Log) overlaps(s *Span, from, until api.Instant) bool {
 func (l *Log) Add(s Span) {
 	l.spans = slices.DeleteFunc(l.spans, func(old Span) bool {
 		alike := old.Own == s.Own && old.Peer == s.Peer &&
-			old.Cause == s.Cause && old.Exact == s.Exact && old.Whole == s.Whole
+			old.Cause == s.Cause && old.Exact == s.Exact && old.Whole == s.Whole && old.Doubtful == s.Doubtful
 		if alike && old.Until >= s.From {
 			s.From, s.Until = min(s.From, old.From), max(s.Until, old.Until)
 			return true
@@ -75,6 +77,11 @@ func (l *Log) During(from, until api.Instant) (Span, bool) {
 		}
 	}
 	return Span{}, false
+}
+
+// OnlyDoubtful reports whether all trouble in the given time is Doubtful.
+func (l *Log) OnlyDoubtful(from, until api.Instant) bool {
+	return !slices.ContainsFunc(l.spans, func(s Span) bool { return l.overlaps(&s, from, until) && !s.Doubtful })
 }
 
 // Spares reports whether all trouble in the given time is Whole, and clear of a train that arrived from first to last.

@@ -126,8 +126,9 @@ func (u *Uplink) deliverAll(ctx context.Context) error {
 			continue
 		}
 		err := u.client.Upload(ctx, batch)
-		if u.blamesReports(err) && len(batch) > 1 {
-			u.large = newLargeUpload(batch) // the others must still be saved together
+		tooSlow := client.StatusOf(err) == http.StatusRequestTimeout && len(partsOf(batch)) > 1
+		if tooSlow || u.blamesReports(err) && len(batch) > 1 {
+			u.large = newLargeUpload(batch) // they must still be saved together
 		} else if err := u.conclude(ctx, batch, err); err != nil {
 			return err
 		}
@@ -154,6 +155,7 @@ func (u *Uplink) conclude(ctx context.Context, batch []api.Report, err error) er
 
 func (u *Uplink) setAside(r api.Report, refusal error) error {
 	slog.Error("the collector refuses a report; it stays on disk and will be offered again", "id", r.ID, "error", refusal)
+	u.noteUnsaved(r.ID)
 	return u.spool.SetAside(r)
 }
 
@@ -173,6 +175,7 @@ func (u *Uplink) reoffer(ctx context.Context) {
 		err := u.client.Upload(ctx, batch)
 		if err == nil {
 			u.spool.Acknowledged(batch)
+			u.noteSaved(r.ID)
 		}
 		if err != nil && !refusesContent(err) || u.deliverAll(ctx) != nil {
 			u.spooled.raise()

@@ -58,8 +58,6 @@ func (u *Uplink) deliverLarge(ctx context.Context) error {
 			l.staged++
 		case status == http.StatusConflict:
 			l.staged = 0
-		case status == http.StatusNotFound:
-			return u.deliverApart(ctx, err)
 		case u.blamesReports(err):
 			found, failure := u.dropRefused(ctx)
 			if l = u.large; failure != nil || found {

@@ -153,20 +153,39 @@ func TestReportsStayInLineWhileTheirAgentWaitsForItsHost(t *testing.T) {
 
 func TestHeldReportsAreSavedTogetherBesideAnOldCollector(t *testing.T) {
 	t.Parallel()
-	known.Expect(t, "rollback-old-collector", "part by part", savedTogether(t, http.StatusNotFound))
+	u, c := openWithChoosy(t, t.TempDir())
+	defer u.spool.Close()
+	c.Lock()
+	c.old = true
+	c.Unlock()
+	spoolBacklog(u, 12)
+	if err := u.deliverAll(t.Context()); client.StatusOf(err) != http.StatusNotFound || u.spool.Len() != 9 {
+		t.Fatalf("%d of the 9 held reports wait: %v", u.spool.Len(), err)
+	}
+	c.Lock()
+	c.old = false
+	c.Unlock()
+	if err := u.deliverAll(t.Context()); err != nil || u.spool.Len() > 0 {
+		t.Fatalf("after the upgrade, %d reports are left: %v", u.spool.Len(), err)
+	}
+	c.Lock()
+	defer c.Unlock()
+	if c.saveOf[api.ReportID{Run: u.runID, N: 4}] != c.saves {
+		t.Error("they are saved part by part")
+	}
 }
 
 func TestHeldReportsAreSavedTogetherPastAnUploadsLimits(t *testing.T) {
 	t.Parallel()
-	known.Expect(t, "rollback-large-backlog", "part by part", savedTogether(t, http.StatusRequestEntityTooLarge))
+	known.Expect(t, "rollback-large-backlog", "part by part", savedTogether(t))
 }
 
-// savedTogether delivers a backlog to collectors that refuse it as a whole, with the given status.
-func savedTogether(t *testing.T, refusal int) error {
+// savedTogether delivers a backlog to collectors that refuse it as a whole.
+func savedTogether(t *testing.T) error {
 	u, c := openWithChoosy(t, t.TempDir())
 	defer u.spool.Close()
 	c.Lock()
-	c.old, c.small = refusal == http.StatusNotFound, refusal == http.StatusRequestEntityTooLarge
+	c.small = true
 	c.Unlock()
 	spoolBacklog(u, 12)
 	if err := u.deliverAll(t.Context()); err != nil || u.spool.Len() > 0 {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/clock"
 )
 
@@ -20,9 +21,10 @@ const (
 
 // snapshot is what lets an agent that restarts while cut off keep probing.
 type snapshot struct {
-	Orders *Orders
-	Anchor anchor
-	Run    uint64
+	Orders  *Orders
+	Anchor  anchor
+	Run     uint64
+	Deposit *api.Deposit
 	// When it was taken.
 	Boot string
 	Mono time.Duration
@@ -32,7 +34,7 @@ type snapshot struct {
 // outdates reports whether s is worth saving over old.
 func (s snapshot) outdates(old snapshot) bool {
 	now := s.Anchor.at(s.Mono)
-	return s.Orders != old.Orders ||
+	return s.Orders != old.Orders || s.Deposit != old.Deposit ||
 		now.Sub(old.Anchor.at(s.Mono)).Abs() > savedMonoError ||
 		now.Sub(old.afterReboot(s.Mono, s.Wall).Instant).Abs() > savedWallError
 }
@@ -54,6 +56,7 @@ func (u *Uplink) restore() {
 	if s := u.loadState(); s.Orders != nil {
 		u.anchor.Store(new(s.anchorAt(u.boot, clock.Mono(), clock.Wall())))
 		u.orders.Store(s.Orders)
+		u.deposit.Store(s.Deposit)
 		u.former = s.Run
 	}
 }

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -13,6 +14,18 @@ const never = math.MaxInt64
 
 // Due reports whether it is time to call Beat. Heartbeats go on without it, but carry no tallies then.
 func (u *Uplink) Due(now time.Duration) bool { return int64(now) >= u.due.Load() }
+
+// Strained reports whether the collectors are overloaded. Warnings and reports should then wait for company.
+func (u *Uplink) Strained() bool { return u.client.Strained() }
+
+var errOverload = errors.New("the collectors seem overloaded, so evidence is sent later")
+
+func (u *Uplink) overload() error {
+	if u.Strained() {
+		return errOverload
+	}
+	return nil
+}
 
 // Delivered returns two times on clock.Mono. All reports that were submitted up to saved are acknowledged or set aside,
 // and the present leader has had every heartbeat that was given to Beat after heardSince.
@@ -33,7 +46,6 @@ func (u *Uplink) Beat(status api.Heartbeat, heardSince time.Duration) {
 	if status.Warnings = append(unsent.Warnings, status.Warnings...); len(status.Warnings) > api.MaxWarnings {
 		status.Warnings, u.heardSince = newest(status.Warnings, api.MaxWarnings), clock.Mono()
 	}
-	status.Mapped = joinNews(unsent.Mapped, status.Mapped)
 	if status.Roster == unsent.Roster {
 		if status.RoundTrips == nil {
 			status.RoundTrips = unsent.RoundTrips

@@ -36,7 +36,7 @@ func garble(u *Uplink, seconds int) (flips int) {
 
 func TestAMergedReportIsSavedAtOnceIfTheCollectorsTakeParts(t *testing.T) {
 	for name, status := range map[string]int{
-		"they do": 0, "they are older": http.StatusNotFound,
+		"they do": 0, "one is older": http.StatusNotFound,
 		"a part times out": http.StatusRequestTimeout, "they lose the parts": http.StatusConflict,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,7 +55,7 @@ func TestAMergedReportIsSavedAtOnceIfTheCollectorsTakeParts(t *testing.T) {
 				defer mu.Unlock()
 				uploads++
 				isPart, query := r.URL.Path == api.PathReportParts, r.URL.Query()
-				if isPart && (status == http.StatusNotFound || status != 0 && uploads == 4) {
+				if isPart && status != 0 && uploads == 4 {
 					if status == http.StatusConflict {
 						staged = nil
 					}
@@ -93,7 +93,7 @@ func TestAMergedReportIsSavedAtOnceIfTheCollectorsTakeParts(t *testing.T) {
 					apart = apart || len(r.Replaces) > 0 && part.At == r.At && uploadOf[other] != uploadOf[id]
 				}
 			}
-			if missing != 0 || apart != (status == http.StatusNotFound) {
+			if missing != 0 || apart {
 				t.Errorf("%d flips are missing; parts came apart: %v", missing, apart)
 			}
 		})
@@ -122,5 +122,23 @@ func TestALinkThatIsTooSlowForAWholeReportIsNotFilledAgain(t *testing.T) {
 	}
 	if n := timedOut.Load(); n > 0 {
 		t.Errorf("%d uploads timed out", n)
+	}
+}
+
+// TestABacklogCrossesALinkOf24Kbit shows that a slow link carries this much in one request.
+func TestABatchThatALinkIsTooSlowForGoesInParts(t *testing.T) {
+	t.Parallel()
+	const carried = 256 << 10
+	fleet := clienttest.NewFleet(t)
+	address := fleet.Serve(func(w http.ResponseWriter, r *http.Request) {
+		if n, _ := io.Copy(io.Discard, r.Body); n > carried {
+			w.WriteHeader(http.StatusRequestTimeout)
+		}
+	})
+	u := must.Get(Open(t.TempDir(), client.New([]string{address}, fleet.Load(creds.Agent))))
+	defer u.spool.Close()
+	spoolBacklog(u, 8) // five are held, and then fill one batch
+	if err := u.deliverAll(t.Context()); err != nil || u.spool.Len() > 0 {
+		t.Errorf("%d reports are left: %v", u.spool.Len(), err)
 	}
 }

@@ -91,14 +91,9 @@ func (h *Header) Ack(held time.Duration) Header {
 	ack.PrevStart = h.Sent + uint32(held.Microseconds())
 	if h.Kind == KindCloser {
 		ack.Window-- // a closer has the number of the window that is still to come
-	} else {
-		ack.PrevCount = h.Count
 	}
 	return ack
 }
-
-// AcksTrain reports whether an ack is for a train, and not for a closer. Version 0.4 does not say.
-func (h *Header) AcksTrain() bool { return h.PrevCount > 0 }
 
 // Echo returns the Sent of the header that an ack acknowledges, plus the time that the peer held it.
 func (h *Header) Echo() uint32 { return h.PrevStart }

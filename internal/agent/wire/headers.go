@@ -41,7 +41,7 @@ func (r *Reader) checkIPv4(p *packet, length, datagrams int) {
 	a, ip := &r.arrival, [ipv4Size]byte(p.ip)
 	before, valid := len(a.Flips), fold(sum(p.ip)) == 0xffff
 	// No policy leaves the checksum as it was.
-	if ip[1] = a.Header.DSCP << 2; valid || fold(sum(ip[:])) != 0xffff {
+	if ip[1] = a.SentTOS(); valid || fold(sum(ip[:])) != 0xffff {
 		ip[1] = p.tos
 	}
 	ip[0], a.TOS = 0x45, ip[1]

@@ -15,6 +15,7 @@ import (
 // and is over in microseconds, so a policy treats its probes alike. A mark that stands out from the rest is a flip.
 type Marks struct {
 	seen     []mark
+	ect      bool      // the train was sent ECN-capable
 	policers *policers // of the Reader that the probes came through
 }
 
@@ -28,13 +29,21 @@ type mark struct {
 	first, last int // indexes
 }
 
-const congestionExperienced = 3
+// The values of the ECN bits. RoCE NICs send ECT(0).
+const ect0, congestionExperienced = 2, 3
+
+func tosOf(dscp uint8, ect bool) uint8 {
+	if ect {
+		return dscp<<2 | ect0
+	}
+	return dscp << 2
+}
 
 func marked(tos uint8) bool { return tos&congestionExperienced == congestionExperienced }
 
 // Add counts an arrival.
 func (m *Marks) Add(a *Arrival) {
-	m.policers = cmp.Or(a.policers, m.policers)
+	m.policers, m.ect = cmp.Or(a.policers, m.policers), a.ECT
 	last := a.First + a.N - 1
 	if i := slices.IndexFunc(m.seen, func(k mark) bool { return k.tos == a.TOS }); i >= 0 {
 		k := &m.seen[i]
@@ -52,7 +61,7 @@ func (m *Marks) Take(src netip.Addr, dscp uint8) (flips []api.Flip, probes int) 
 	if len(m.seen) < 2 {
 		return nil, 0
 	}
-	sent := dscp << 2
+	sent := tosOf(dscp, m.ect)
 	normal := slices.MaxFunc(m.seen, func(a, b mark) int { return a.n - b.n })
 	if i := slices.IndexFunc(m.seen, func(k mark) bool { return k.tos == sent }); i >= 0 && m.seen[i].n >= min(2, normal.n) {
 		normal = m.seen[i]
@@ -62,7 +71,7 @@ func (m *Marks) Take(src netip.Addr, dscp uint8) (flips []api.Flip, probes int) 
 		usual, unmarked := normal.tos, k.tos
 		switch {
 		case marked(k.tos):
-			usual, unmarked = usual|congestionExperienced, k.tos&^congestionExperienced
+			usual, unmarked = usual|congestionExperienced, tosOf(k.tos>>2, m.ect)
 		case marked(usual) && (k.tos&congestionExperienced == 0 || m.commonestUnmarked(k)):
 			usual = usual&^congestionExperienced | k.tos&congestionExperienced
 		}

@@ -23,11 +23,11 @@ func (out *Outgoing) appendPacket(b []byte, id uint16, payload []byte) []byte {
 	t, length := &out.Tuple, uint16(udpSize+len(payload))
 	addrs := slices.Concat(t.Src.AsSlice(), t.Dst.AsSlice())
 	if t.Src.Is4() {
-		b = be.AppendUint16(be.AppendUint16(append(b, 0x45, out.DSCP<<2), ipv4Size+length), id)
+		b = be.AppendUint16(be.AppendUint16(append(b, 0x45, out.TOS()), ipv4Size+length), id)
 		b = append(append(b, 0x40, 0, out.TTL, protoUDP, 0, 0), addrs...)
 		be.PutUint16(b[10:], ^fold(sum(b)))
 	} else {
-		b = be.AppendUint16(be.AppendUint32(b, 6<<28|uint32(out.DSCP)<<22), length)
+		b = be.AppendUint16(be.AppendUint32(b, 6<<28|uint32(out.TOS())<<20), length)
 		b = append(append(b, protoUDP, out.TTL), addrs...)
 	}
 	udp := len(b)

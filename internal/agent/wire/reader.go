@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
@@ -14,6 +15,7 @@ type Arrival struct {
 	Header   Header
 	First, N int   // the probes' indexes
 	TTL, TOS uint8 // as they arrived; see Marks
+	ECT      bool  // they were sent ECN-capable
 	// Flips are the changed bits, with Count 1, and an arrival that has any is a single datagram.
 	// But those in IP or UDP headers that the kernel merged count for every datagram of the packet.
 	Flips []api.Flip
@@ -23,6 +25,9 @@ type Arrival struct {
 
 	policers *policers
 }
+
+// SentTOS returns the TOS byte with which the probes left their sender.
+func (a *Arrival) SentTOS() uint8 { return tosOf(a.Header.DSCP, a.ECT) }
 
 // Flipped returns the least number of datagrams that can have had the flips.
 func Flipped(flips []api.Flip) (datagrams int) {
@@ -36,6 +41,7 @@ func Flipped(flips []api.Flip) (datagrams int) {
 type Reader struct {
 	Keys  []api.ProbeKey
 	Ports rotation.Ports
+	ECT   []int // the classes whose probes are ECN-capable
 
 	opened    opened        // the latest header
 	slot      rotation.Slot // and its place
@@ -70,6 +76,7 @@ func (r *Reader) Read(b []byte, summed bool, each func(*Arrival)) bool {
 	}
 	size := int(a.Header.Size)
 	a.TTL, a.TOS, a.policers = p.ttl, p.tos, &r.policers
+	a.ECT = (a.Header.Kind == KindProbe || a.Header.Kind == KindTest) && slices.Contains(r.ECT, int(a.Header.DSCP))
 	datagrams := r.datagrams(rest, summed)
 	if r.checkHeaders(&p, datagrams, summed); size > len(rest) && len(a.Flips) == 0 {
 		return false // cut short, with no bit to show for it

@@ -12,12 +12,16 @@ import (
 type Outgoing struct {
 	Tuple   api.Tuple
 	DSCP    uint8
+	ECT     bool // it is ECN-capable
 	TTL     uint8
 	Payload []byte
 	Segment int // zero for one datagram
 	// Via, if set, is handed the packet, whatever the host's routes and neighbour table say.
 	Via *Neighbour
 }
+
+// TOS returns the send's TOS byte, or traffic class.
+func (out *Outgoing) TOS() uint8 { return tosOf(out.DSCP, out.ECT) }
 
 // Neighbour is an Ethernet address on the interface with some index.
 type Neighbour struct {

@@ -33,17 +33,17 @@ func build(out wire.Outgoing, hops uint8, id int) []byte {
 	be.PutUint16(udp, out.Tuple.SrcPort)
 	be.PutUint16(udp[2:], out.Tuple.DstPort)
 	be.PutUint16(udp[4:], uint16(cap(udp)))
-	p := ip(out.Tuple.Src, out.Tuple.Dst, 17, out.DSCP, out.TTL-hops, id, append(udp, out.Payload...))
+	p := ip(out.Tuple.Src, out.Tuple.Dst, 17, out.TOS(), out.TTL-hops, id, append(udp, out.Payload...))
 	Resum(p)
 	return p
 }
 
-func ip(src, dst netip.Addr, proto, dscp, ttl uint8, id int, rest []byte) []byte {
+func ip(src, dst netip.Addr, proto, tos, ttl uint8, id int, rest []byte) []byte {
 	if src.Is6() {
-		head := be.AppendUint16(be.AppendUint32(nil, 6<<28|uint32(dscp)<<22), uint16(len(rest)))
+		head := be.AppendUint16(be.AppendUint32(nil, 6<<28|uint32(tos)<<20), uint16(len(rest)))
 		return slices.Concat(head, []byte{proto, ttl}, src.AsSlice(), dst.AsSlice(), rest)
 	}
-	head := be.AppendUint16(be.AppendUint16([]byte{0x45, dscp << 2}, uint16(20+len(rest))), uint16(id))
+	head := be.AppendUint16(be.AppendUint16([]byte{0x45, tos}, uint16(20+len(rest))), uint16(id))
 	p := slices.Concat(head, []byte{0x40, 0, ttl, proto, 0, 0}, src.AsSlice(), dst.AsSlice(), rest)
 	ResumIP(p)
 	return p
