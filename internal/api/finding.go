@@ -91,13 +91,18 @@ type Finding struct {
 	Confirmed bool `json:"confirmed,omitempty"`
 	// IDs identify the place, whatever a later topology calls it. Releases before store format 6 saved none.
 	IDs PlaceIDs `json:"ids,omitzero"`
+	// DarkRacks are the racks that a critical finding about a silent host stands for.
+	DarkRacks []DarkRack `json:"dark_racks,omitempty"`
 	// Continues is the id of the finding that had this fault until a load renamed its place.
 	Continues string `json:"continues,omitempty"`
 
+	// LossRate is the present rate while the finding is open, and the mean of its harmed time once it is closed.
 	LossRate float64 `json:"loss_rate"`
 	// LossRateLow and LossRateHigh are a 95% range for LossRate.
 	LossRateLow  float64 `json:"loss_rate_low"`
 	LossRateHigh float64 `json:"loss_rate_high"`
+	// LossRatePeak is the worst rate that lasted long enough to be measured.
+	LossRatePeak float64 `json:"loss_rate_peak,omitempty"`
 	// Sizes is the loss by packet size. BySize says that size decides which packets are lost.
 	Sizes  []SizeLoss `json:"sizes,omitempty"`
 	BySize bool       `json:"by_size,omitempty"`
@@ -138,12 +143,19 @@ type Finding struct {
 	// Checkpoint is what the locator keeps for the next leader. It is stored beside the finding, and never shown.
 	Checkpoint []byte `json:"-"`
 
+	// Drain is what draining the place would leave. It is added to one finding that is asked for, and to alerts.
+	// It is never saved.
+	Drain *Drain `json:"drain,omitempty"`
+
 	// The store owns these. Revision grows with every change to any finding.
 	Revision uint64 `json:"revision"`
 	// Formerly is what the place was called before each load that renamed it, oldest first.
 	Formerly      []FormerPlace `json:"formerly,omitempty"`
 	FirstRevision uint64        `json:"first_revision,omitempty"` // the Revision at which it was first saved
 	Returned      uint64        `json:"returned,omitempty"`       // the Revision at which it last came back or turned critical
+	// Worsened is the Revision at which it last paged again for its growth. Paged is what growth is measured from.
+	Worsened uint64    `json:"worsened,omitempty"`
+	Paged    PagedRate `json:"paged,omitzero"`
 	// Acknowledged is the first acknowledgement since the finding last opened. Acknowledgements has them all, oldest first.
 	Acknowledged     *Acknowledgement  `json:"acknowledged,omitempty"`
 	Acknowledgements []Acknowledgement `json:"acknowledgements,omitempty"`
@@ -174,6 +186,12 @@ func (f *Finding) ReturnsAfter(old *Finding) bool {
 		return true
 	}
 	return old.State == Closed && (f.State == Open || f.Until.Sub(old.Until) >= CloseAfter)
+}
+
+// PagedRate is the rate for which a finding last paged, and the finding's Until then.
+type PagedRate struct {
+	LossRate float64 `json:"rate"`
+	At       Instant `json:"at"`
 }
 
 // SizeLoss is the loss of probes with IP lengths from MinBytes to MaxBytes.

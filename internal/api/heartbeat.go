@@ -19,6 +19,8 @@ type Heartbeat struct {
 	Proofs []string `json:"proofs,omitempty"`
 	// Challenger says that the agent sends the challenges in a reply.
 	Challenger bool `json:"challenger,omitempty"`
+	// Deposit is the one that the agent keeps, if it has any.
+	Deposit *Deposit `json:"deposit,omitempty"`
 
 	Version string `json:"version,omitempty"` // of the program
 	Format  int    `json:"format,omitempty"`  // of its probes; 0 stands for 1. Agents hear only their own format
@@ -26,6 +28,9 @@ type Heartbeat struct {
 	// The versions that the agent holds.
 	Roster     string `json:"roster,omitempty"`
 	Assignment string `json:"assignment,omitempty"`
+	Settled    uint64 `json:"settled,omitempty"` // 0 if it has no use for one
+	// TakesChanges says that new orders may come as changes to that roster and that assignment.
+	TakesChanges bool `json:"takes_changes,omitempty"`
 
 	Counters Counters `json:"counters"`
 	Spooled  int      `json:"spooled,omitempty"`   // reports not yet acknowledged
@@ -41,8 +46,9 @@ type Heartbeat struct {
 	Surveys    []Survey `json:"surveys,omitempty"`
 	// Heard are a few peers whose probes have just arrived. They show which silent hosts are only cut off from the collectors.
 	Heard []netip.Addr `json:"heard,omitempty"`
+	// Neighbours are the switches that the host hears by LLDP. Most heartbeats leave them out.
+	Neighbours []Neighbour `json:"neighbours,omitempty"`
 	// Warnings are trains that miss a few probes, which may yet come late. Those that do not will be in a report.
-	// Under a Mapping, so are trains that miss most or all of their probes. Warnings are never merged.
 	Warnings []Hit `json:"warnings,omitempty"`
 
 	Tallies []Tally `json:"tallies,omitempty"`
@@ -59,11 +65,8 @@ type Heartbeat struct {
 	MTU uint16 `json:"mtu,omitempty"`
 	// IdleLeg says that a port under one of the host's addresses is down, or is a bond's backup.
 	IdleLeg bool `json:"idle_leg,omitempty"`
-
-	// Maps says that the agent can send and receive mapped trains.
-	Maps bool `json:"maps,omitempty"`
-	// Mapped is nil unless its assignment has a Mapping.
-	Mapped *MapNews `json:"mapped,omitempty"`
+	// HoldsBack says that the agent finds the collectors overloaded, and so sends its warnings and reports later.
+	HoldsBack bool `json:"holds_back,omitempty"`
 }
 
 // The most that one heartbeat carries.

@@ -16,7 +16,14 @@ type HeartbeatReply struct {
 	Amendment  *Amendment    `json:"amendment,omitempty"` // only for an agent that states its Version
 	Tasks      []Task        `json:"tasks,omitempty"`
 	Challenges []Challenge   `json:"challenges,omitempty"`
-	Steering   *Steering     `json:"steering,omitempty"`
+	// Deposit replaces the one that the agent keeps. WantsDeposit asks for that one whole, in the next heartbeat.
+	Deposit      *Deposit `json:"deposit,omitempty"`
+	WantsDeposit bool     `json:"wants_deposit,omitempty"`
+	Settled      *Settled `json:"settled,omitempty"` // only if the agent's is out of date
+
+	// These may stand for Roster and Assignment, if the heartbeat said TakesChanges: see Expand.
+	RosterChange     *RosterChange     `json:"roster_change,omitempty"`
+	AssignmentChange *AssignmentChange `json:"assignment_change,omitempty"`
 }
 
 // Amendment changes the assignment that the agent holds. A pause thus needs no new assignments, which are large.
@@ -69,9 +76,10 @@ type Assignment struct {
 
 	// Keys[0] signs probes, and any of them is accepted.
 	Keys    []ProbeKey `json:"keys"`
-	Port    uint16     `json:"port"`    // the first of the PortSpan ports that probes use
-	MTU     int        `json:"mtu"`     // IP length of full-size probes
-	Classes []int      `json:"classes"` // DSCP values, probed in turn; every rate is shared among them
+	Port    uint16     `json:"port"`          // the first of the PortSpan ports that probes use
+	MTU     int        `json:"mtu"`           // IP length of full-size probes
+	Classes []int      `json:"classes"`       // DSCP values, probed in turn; every rate is shared among them
+	ECT     []int      `json:"ect,omitempty"` // those of them whose probes are ECN-capable
 
 	Tick  time.Duration `json:"tick"`  // how often the agent sends and reads
 	Train int           `json:"train"` // probes in a train of small probes, at most 128
@@ -83,6 +91,8 @@ type Assignment struct {
 	TraceBurst int     `json:"trace_burst"`
 	// Survey is how many five-tuples the agent traces at start and after losing whole trains.
 	Survey int `json:"survey"`
+	// Resurvey changes whenever the agent is to trace that many again.
+	Resurvey int `json:"resurvey,omitempty"`
 	// SurveyRate is how many it traces each second after that.
 	SurveyRate float64 `json:"survey_rate,omitempty"`
 	// FollowUp is how many probes follow a traced loss on its five-tuple.
@@ -91,8 +101,6 @@ type Assignment struct {
 	MaxMbit float64 `json:"max_mbit,omitempty"`
 	// Paused stops everything that the agent sends to other agents or to switches.
 	Paused bool `json:"paused,omitempty"`
-	// Mapping, if set, takes the place of surveys and follow-ups.
-	Mapping *Mapping `json:"mapping,omitempty"`
 
 	Sources []Source     `json:"sources"`
 	Absent  []netip.Addr `json:"absent,omitempty"` // in the roster, but not to be probed now

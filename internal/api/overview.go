@@ -30,6 +30,8 @@ type Overview struct {
 	// MissedCount counts them all.
 	Missed      []Finding `json:"missed"`
 	MissedCount int       `json:"missed_count"`
+	// Ranking has the findings of Open and Missed, the most urgent first.
+	Ranking []Urgency `json:"ranking"`
 	// Unrepaired holds the newest of the closed faults whose links have carried no probes since, or failed a test. UnrepairedCount counts them all.
 	Unrepaired      []Finding `json:"unrepaired"`
 	UnrepairedCount int       `json:"unrepaired_count"`

@@ -47,7 +47,7 @@ type SavedReport struct {
 type Tuple struct {
 	Src     netip.Addr `json:"src"`
 	Dst     netip.Addr `json:"dst"`
-	Proto   string     `json:"proto"` // always "udp"
+	Proto   string     `json:"proto"` // "udp", but for a FlowPath
 	SrcPort uint16     `json:"src_port"`
 	DstPort uint16     `json:"dst_port"`
 }
@@ -77,9 +77,6 @@ type Hit struct {
 	Flips []Flip        `json:"flips,omitempty"`
 	Path  *Path         `json:"path,omitempty"` // nil if the tuple was not traced
 
-	// Mapped says that the trains were of the small wheel. Before and Path are then the last trace before them and
-	// the first after, where known. Such hits merge only within one five-tuple, and keep both.
-	Mapped bool `json:"mapped,omitempty"`
 	// Retest says that the sender chose the five-tuple because it knew its path. Before is that earlier trace.
 	Retest bool  `json:"retest,omitempty"`
 	Before *Path `json:"before,omitempty"`
@@ -98,9 +95,6 @@ func (h *Hit) Whole() bool { return h.Kind == Loss && h.Harmed == h.Sent }
 
 // Merges reports whether the hit is of several trains, of which a recalled one may be any. slack allows for a timeline that has moved.
 func (h *Hit) Merges(r *Recall, slack time.Duration) bool {
-	if h.Mapped && h.Tuple != r.Tuple {
-		return false
-	}
 	return h.Kind == Loss && h.Trains > 1 && h.Tuple.Dst == r.Tuple.Dst && (h.Mixed || h.Tuple.Src == r.Tuple.Src) &&
 		h.At.Sub(r.At) <= slack && r.At.Sub(max(h.At, h.Until)) <= slack
 }
@@ -195,6 +189,15 @@ type HostEvent struct {
 	Until  Instant   `json:"until"`
 	Wall   time.Time `json:"wall"`
 	Detail string    `json:"detail,omitempty"`
+	// Of DoubtfulLoss: the probes that were lost, and how many went that way each second.
+	Lost      int     `json:"lost,omitempty"`
+	PerSecond float64 `json:"per_second,omitempty"`
+}
+
+// Join adds another event with the same cause.
+func (ev *HostEvent) Join(other *HostEvent) {
+	ev.At, ev.Until, ev.Lost = min(ev.At, other.At), max(ev.Until, other.Until), ev.Lost+other.Lost
+	ev.PerSecond = cmp.Or(ev.PerSecond, other.PerSecond)
 }
 
 // Cause says why a finding is about a host, or is unknown.
@@ -207,6 +210,7 @@ const (
 	ClockJump     Cause = "clock_jump"     // the wall clock was stepped
 	Overload      Cause = "overload"       // the ring or the device dropped arrivals
 	SendDrops     Cause = "send_drops"     // the stack, a firewall, a qdisc or the device dropped probes on the way out
+	DoubtfulLoss  Cause = "doubtful_loss"  // probes were lost, and either the host or the fabric may have done that
 	InterfaceDown Cause = "interface_down" // an interface was set down or lost its carrier, which is no silent fault
 	SmallMTU      Cause = "small_mtu"      // the host cannot take the fleet's longest probes
 	DiskFull      Cause = "disk_full"      // the spool cannot be written

@@ -41,7 +41,7 @@ const (
 	ContentCBOR = "application/cbor"
 	// MaxUpload is the largest request body, in bytes.
 	MaxUpload = 1 << 20
-	// MaxWholeUpload replaces it for reports in CBOR. Agents of version 0.4.0 send a merged report in one request.
+	// MaxWholeUpload replaces it for reports in CBOR. A client without parts sends a backlog in one request.
 	MaxWholeUpload = 16 << 20
 	// MaxParts is the most parts that an upload has.
 	MaxParts = 512

@@ -13,6 +13,19 @@ type Acknowledgement struct {
 	At   time.Time `json:"at"`
 }
 
+// PathAcks takes a POST of an AckRequest from an operator.
+const PathAcks = PathFindings + "/ack"
+
+// MostAcks is how many findings one AckRequest may name.
+const MostAcks = 500
+
+// AckRequest acknowledges several findings together.
+type AckRequest struct {
+	Findings []string `json:"findings"`
+	By       string   `json:"by"`
+	Note     string   `json:"note,omitempty"`
+}
+
 // Mute holds back alerts about a device, or one of its ports, during maintenance. Findings are still saved.
 // Several can be in force for one target, so none shortens another.
 type Mute struct {
@@ -27,6 +40,7 @@ type Mute struct {
 	// Lifted says who ended it early. Until is then that moment.
 	Lifted *Acknowledgement `json:"lifted,omitempty"`
 	// DeviceID and LinkIDs keep it in place through renamings. LinkIDs are both directions of Port's cable.
+	// Once the port has been cabled anew, those of the cable that it replaced follow.
 	DeviceID StableID   `json:"device_id,omitempty"`
 	LinkIDs  []StableID `json:"link_ids,omitempty"`
 }
@@ -40,7 +54,7 @@ func (m Mute) Target() string {
 }
 
 // SilencedBy reports whether maintenance on the muted devices and ports explains the finding. The silences must be in force.
-// A shortlist is silenced only if every link on it is.
+// A shortlist is silenced only if every link on it is, and a finding of dark racks only if every rack is.
 func (f *Finding) SilencedBy(mutes []Mute) bool {
 	muted := func(e linkEnd) bool {
 		return slices.ContainsFunc(mutes, func(m Mute) bool { return m.covers(e) })
@@ -55,6 +69,8 @@ func (f *Finding) SilencedBy(mutes []Mute) bool {
 			!muted(linkEnd{l.ToDevice, l.ToPort, ids.To, ids.Link})
 	}
 	switch {
+	case len(f.DarkRacks) > 0:
+		return !slices.ContainsFunc(f.DarkRacks, func(r DarkRack) bool { return !r.silencedBy(mutes) })
 	case f.Link != nil:
 		return !audible(*f.Link)
 	case f.Device != "":

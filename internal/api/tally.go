@@ -68,8 +68,6 @@ type Unanswered struct {
 	Channel Channel `json:"channel,omitempty"`
 	// OnlyProbes says that the peer's probes went on arriving after the last visit, and none of its messages. Version 0.3 does not say.
 	OnlyProbes bool `json:"only_probes,omitempty"`
-	// Mapped is as in Hit. All of the trains were then on Tuple.
-	Mapped bool `json:"mapped,omitempty"`
 }
 
 const (

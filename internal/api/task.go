@@ -17,12 +17,17 @@ type Task struct {
 	TraceWait time.Duration `json:"trace_wait,omitempty"`
 	// Hush asks it to hold back its routine traces until the next task can come, so that switches have answers left.
 	Hush bool `json:"hush,omitempty"`
+	// Quiet asks it to hold back all its own traces for about two seconds. Standing faults would leave no answers.
+	Quiet bool `json:"quiet,omitempty"`
 
 	// Count asks what has arrived on these five-tuples. The agent must vouch for the time from Back before now.
 	Count []Tuple       `json:"count,omitempty"`
 	Back  time.Duration `json:"back,omitempty"`
 	// With Paths, one for each of Count, the first short trains are reported too, since this leader may not live to get the result.
 	Paths []Path `json:"paths,omitempty"`
+
+	// Flow makes this a task of another sort, which has none of the above.
+	Flow *FlowTask `json:"flow,omitempty"`
 }
 
 // TraceTask asks for a trace of one five-tuple.
@@ -37,6 +42,9 @@ type Burst struct {
 	Probes int   `json:"probes"`
 	// FullSize asks for probes that fill the MTU, in place of the routine mix of lengths.
 	FullSize bool `json:"full_size,omitempty"`
+	// Band, if set, asks for the lengths of one rotation.Band, and Size for one IP length. See TaskResult.Sized.
+	Band uint8 `json:"band,omitempty"`
+	Size int   `json:"size,omitempty"`
 }
 
 // TaskResult answers a Task, entry for entry.
@@ -45,12 +53,18 @@ type TaskResult struct {
 	Sent    []BurstCount `json:"sent,omitempty"`
 	Paths   []Path       `json:"paths,omitempty"` // without At
 	Counted []BurstCount `json:"counted,omitempty"`
+	// PortNames are the first few names that the tags in Paths stand for.
+	PortNames []string `json:"port_names,omitempty"`
 	// Merged is how many probes the host lately read at a time. Without offloads it is 1, and probes cost far more.
 	Merged float32 `json:"merged,omitempty"`
 	// Vouched says that the host dropped none of what it sent or counted.
 	Vouched bool `json:"vouched,omitempty"`
 	// Covered says that its drop counters are fresh enough to have shown it.
 	Covered bool `json:"covered,omitempty"`
+	// Sized says, of a task that sends, that the agent knows Burst.Band and Burst.Size. An older one ignores them.
+	Sized bool `json:"sized,omitempty"`
+	// Flow is nil if the agent is too old to know such a task.
+	Flow *FlowTrace `json:"flow,omitempty"`
 }
 
 // Fits reports whether a result has an entry for each of a task's, and counts that can be.

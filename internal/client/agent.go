@@ -10,6 +10,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/stream"
 )
 
 // An agent waits this long for one node's reply to begin. A large upload gets time to cross a slow link.
@@ -33,6 +34,7 @@ func (c *Client) Heartbeat(ctx context.Context, hb *api.Heartbeat) (*api.Heartbe
 // The whole fleet sends heartbeats, so they look for a new leader less eagerly than uploads do.
 func (c *Client) TimedHeartbeat(ctx context.Context, hb *api.Heartbeat) (*api.HeartbeatReply, Timing, error) {
 	r, err := c.post(ctx, api.PathHeartbeat, hb, pace{hedge: 800 * time.Millisecond, pause: 250 * time.Millisecond})
+	c.strain.note(r.timing.Received-r.timing.Sent, err, clock.Mono())
 	if err != nil {
 		return nil, Timing{}, err
 	}
@@ -42,13 +44,13 @@ func (c *Client) TimedHeartbeat(ctx context.Context, hb *api.Heartbeat) (*api.He
 	}
 	// A slow reply, as from a collector that was paused, changes the reading only as far as it must.
 	least, most := reply.Now.Add(-r.timing.Received), reply.Now.Add(-r.timing.Sent)
-	c.timeline.Store(min(max(c.timeline.Load(), int64(least)), int64(most)))
+	c.timeline.follow(least, most)
 	return &reply, r.timing, nil
 }
 
 // witness tells collectors where the timeline stands. They may all have rebooted, or have been paused.
 func (c *Client) witness(header http.Header) {
-	if origin := api.Instant(c.timeline.Load()); origin != 0 {
+	if origin := c.timeline.load(); origin != 0 {
 		header.Set(api.TimelineHeader, strconv.FormatInt(int64(origin.Add(clock.Mono())), 10))
 	}
 }
@@ -56,7 +58,7 @@ func (c *Client) witness(header http.Header) {
 // Upload returns nil once all the reports are saved. Their encoding must fit in api.MaxUpload.
 func (c *Client) Upload(ctx context.Context, reports []api.Report) error {
 	eager := pace{hedge: 350 * time.Millisecond, pause: 60 * time.Millisecond}
-	_, err := c.post(ctx, api.PathReports, api.Upload{Reports: reports}, eager)
+	_, err := c.post(ctx, api.PathReports, &api.Upload{Reports: reports}, eager)
 	return err
 }
 
@@ -64,7 +66,7 @@ func (c *Client) Upload(ctx context.Context, reports []api.Report) error {
 func (c *Client) UploadPart(ctx context.Context, p api.Part, reports []api.Report) error {
 	path := fmt.Sprintf("%s?upload=%d&part=%d&of=%d", api.PathReportParts, p.Upload, p.N, p.Of)
 	patient := pace{hedge: 350 * time.Millisecond, hedgePerByte: partPerByte, pause: 250 * time.Millisecond}
-	_, err := c.post(ctx, path, api.Upload{Reports: reports}, patient)
+	_, err := c.post(ctx, path, &api.Upload{Reports: reports}, patient)
 	return err
 }
 
@@ -79,8 +81,9 @@ func (c *Client) post(ctx context.Context, path string, message any, p pace) (re
 	size := time.Duration(len(body))
 	r, err := c.call(ctx, request{
 		method: http.MethodPost, path: path, media: api.ContentCBOR, body: body,
-		hedge: p.hedge + size*p.hedgePerByte + time.Duration(c.backoff.Load()),
+		hedge: p.hedge + size*p.hedgePerByte + c.extraHedge(),
 		pause: p.pause, timeout: agentTimeout + size*perByte, watched: path != api.PathHeartbeat && size > leastWatched,
+		small: len(body) <= stream.MaxBody && (path == api.PathHeartbeat || path == api.PathReports),
 	})
 	if err == nil {
 		c.backoff.Store(int64(backoff(r)))

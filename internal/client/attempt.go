@@ -97,12 +97,19 @@ func (s *search) attempt(ctx context.Context, node string) (*answer, error) {
 	if !s.once {
 		req.Header["Idempotency-Key"] = nil // not sent; lets the transport redial if an idle connection was closed
 	}
-	resp, err := s.client.transport.RoundTrip(req) //nolint:bodyclose // finish closes it
+	resp, err := s.roundTrip(req) //nolint:bodyclose // finish closes it
 	if err != nil {
 		return nil, err
 	}
 	leader := cmp.Or(resp.Header.Get(api.LeaderHeader), node)
 	return &answer{resp, Timing{time.Duration(sent.Load()), time.Duration(received.Load()), leader}, watchdog}, nil
+}
+
+func (s *search) roundTrip(req *http.Request) (*http.Response, error) {
+	if s.small {
+		return s.client.streams.RoundTrip(s.client.transport, req, true)
+	}
+	return s.client.transport.RoundTrip(req)
 }
 
 // watch ends a command's attempt if the node that took it hangs. One that is only slow still answers other requests.

@@ -68,6 +68,8 @@ func (c *Client) do(ctx context.Context, method, path string, in, out any, wait 
 	}
 	if r.sink, _ = out.(io.Writer); r.sink != nil {
 		r.once, r.timeout = true, downloadTimeout
+	} else if api.IsTest(path) {
+		r.timeout = api.TestWait
 	} else if r.once {
 		r.timeout = longTimeout
 	}

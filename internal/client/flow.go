@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"sync"
 	"time"
@@ -114,8 +113,8 @@ func discardOnClose(conn net.Conn) {
 }
 
 func socketOf(conn net.Conn) (*net.TCPConn, bool) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok { // such as TLS
+		return socketOf(wrapper.NetConn())
 	}
 	socket, ok := conn.(*net.TCPConn)
 	return socket, ok

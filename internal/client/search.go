@@ -28,6 +28,7 @@ type request struct {
 	pause   time.Duration // the least time from a failure to the next attempt
 	timeout time.Duration // for one node's reply to begin
 	watched bool          // hedge and timeout allow for the body's progress: see flows
+	small   bool          // it is an agent's, and may go on a stream
 }
 
 // command reports whether the request is a change that is not safe to repeat.

@@ -18,7 +18,7 @@ import (
 const declinedPause = time.Minute
 
 // Waker holds a request open at an agent's collector, so that the agent hears of news before its next heartbeat is due.
-// It has a connection of its own. Without it the news is only later.
+// Where it has no stream to share, it has a connection of its own. Without it the news is only later.
 type Waker struct {
 	client    *Client
 	transport *http.Transport
@@ -104,7 +104,7 @@ func (w *Waker) wait(ctx context.Context, connected bool) (status int, moved boo
 	if err != nil {
 		return 0, false
 	}
-	resp, err := w.transport.RoundTrip(req)
+	resp, err := w.client.streams.RoundTrip(w.transport, req, false)
 	if err != nil {
 		return 0, ctx.Err() != nil
 	}

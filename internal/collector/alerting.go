@@ -33,9 +33,9 @@ func (c *Collector) addAlerts(alerts *alert.Alerter) {
 	c.fleet.Notices = alerts.Notices
 }
 
-// handOverForAlerts keeps the lead from a node with a slow disk, once every node can pass alerts on.
+// handOverForAlerts keeps the lead from a node with a slow disk.
 func (l *Leader) handOverForAlerts(ctx context.Context, address string) error {
-	if l.Format() >= store.Format7 && l.Raft.HasSlowerDisk(address) {
+	if l.Raft.HasSlowerDisk(address) {
 		return errors.New("its disk is slow")
 	}
 	return l.Raft.HandOver(ctx, address)
@@ -56,7 +56,7 @@ func (s alertStore) Mutes(ctx context.Context) ([]api.Mute, error) {
 	if err != nil || len(mutes) == 0 {
 		return mutes, err
 	}
-	t, err := s.fleet.SavedTopology()
+	t, err := s.fleet.TopologyInUse()
 	for i, m := range mutes {
 		mutes[i] = records.Relabel(t, m)
 	}
@@ -69,10 +69,11 @@ func (s alertStore) Revision() uint64 {
 }
 
 func (s alertStore) Changes(_ context.Context, after uint64) ([]api.Finding, error) {
-	return term.View(s.Term, func(tx *kv.Tx) ([]api.Finding, error) {
+	page, err := term.View(s.Term, func(tx *kv.Tx) ([]api.Finding, error) {
 		page, _, err := store.Findings(tx, store.FindingQuery{After: after, Limit: records.DefaultPage})
 		return page, err
 	})
+	return s.manager.WithDrains(page...), err
 }
 
 func (s alertStore) Open(ctx context.Context) ([]api.Finding, uint64, error) {
@@ -81,13 +82,16 @@ func (s alertStore) Open(ctx context.Context) ([]api.Finding, uint64, error) {
 		return nil, 0, err
 	}
 	open, err := s.Findings(ctx, store.FindingQuery{State: api.Open})
-	return open, totals.Revision, err
+	return s.manager.WithDrains(open...), totals.Revision, err
 }
 
 func (s alertStore) Finding(ctx context.Context, id string) (*api.Finding, error) {
 	f, err := s.Leader.Finding(ctx, id)
-	if errors.Is(err, store.ErrNotFound) {
+	switch {
+	case errors.Is(err, store.ErrNotFound):
 		return nil, nil
+	case err != nil:
+		return nil, err
 	}
-	return f, err
+	return &s.manager.WithDrains(*f)[0], nil
 }

@@ -15,7 +15,7 @@ import (
 
 // isCommand reports whether a request changes what a later one could change back. A test of a link only adds its result.
 func isCommand(r *http.Request, role creds.Role) bool {
-	return role == creds.Operator && r.Method != http.MethodGet && r.Method != http.MethodHead && r.URL.Path != api.PathVerify
+	return role == creds.Operator && r.Method != http.MethodGet && r.Method != http.MethodHead && !api.IsTest(r.URL.Path)
 }
 
 // checkAwaited refuses a command that may have lain in a socket during a hang, unless its caller will show that it still waits.

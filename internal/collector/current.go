@@ -40,8 +40,6 @@ func (c *Collector) catchUp(ctx context.Context, _ []struct{}) (leader string, e
 		reply, err := c.relay(ctx, leader, pathRelayApplied, nil)
 		if err == nil {
 			index, err = strconv.ParseUint(string(reply), 10, 64)
-		} else if httpapi.StatusOf(err) == http.StatusNotFound {
-			return nil // a leader of an older version shows only that it is in reach
 		}
 		return err
 	})

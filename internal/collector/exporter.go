@@ -71,6 +71,7 @@ func (e *exporter) fleet(ctx context.Context, l *Leader, s *metrics.Scrape) erro
 	s.Fabric(fabric)
 	latency := l.manager.RackLatency()
 	s.Latency(latency)
+	s.RoundTrips(l.manager.RoundTripHistograms())
 	found := l.analysis.Latest()
 	s.Analysis(found.Failures, found.Behind)
 	s.Agents(&e.probes, status.Agents, latency.UnansweredProbes)

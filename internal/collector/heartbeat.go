@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
@@ -61,11 +62,21 @@ func heartbeatFromJSON(body []byte) ([]byte, error) {
 	return api.Marshal(&hb)
 }
 
+// busyPeriod is the least time between a busy node's batches of heartbeats. A batch costs the leader as much as a heartbeat in it.
+const busyPeriod = 3 * time.Millisecond
+
+func (c *Collector) heartbeatPeriod() time.Duration {
+	if c.conns.Many() {
+		return busyPeriod
+	}
+	return 0
+}
+
 // relayHeartbeats runs the intake of heartbeats.
 func (c *Collector) relayHeartbeats() {
 	var version string
 	var roster []byte
-	c.heartbeats.Run(0, func(ctx context.Context, batch []*fleet.Beat) (string, error) {
+	c.heartbeats.RunPaced(c.heartbeatPeriod, func(ctx context.Context, batch []*fleet.Beat) (string, error) {
 		return c.viaLeader(ctx, func(l *Leader) error {
 			l.manager.AnswerAll(ctx, batch)
 			return nil
@@ -88,7 +99,7 @@ func (c *Collector) relayHeartbeats() {
 }
 
 func (c *Collector) exchange(ctx context.Context, leader string, batch beats) (got answers, err error) {
-	body, err := api.Marshal(batch)
+	body, err := api.Marshal(&batch)
 	if err == nil {
 		body, err = c.relay(ctx, leader, pathRelayHeartbeats, body)
 	}

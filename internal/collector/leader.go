@@ -35,6 +35,7 @@ type Leader struct {
 func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 	l := &Leader{Collector: c, Term: &term.Term{Ctx: ctx, Raft: raft, Timeline: c.timeline, Log: c.cfg.Log}, shedding: newShedding()}
 	l.analysis = &analysis.Analysis{Term: l.Term, Options: analysis.Options{CriticalLoss: c.cfg.CriticalLoss}}
+	l.analysis.Tapes = c.cfg.Tapes
 	l.manager = fleet.NewManager(&c.fleet, l.Term, l.analysis)
 	l.manager.Unrepaired = l.unrepaired
 	l.records = &records.Service{Term: l.Term, Address: c.cfg.Address, Dir: c.cfg.Dir, Topology: l.manager.Topology}
@@ -51,9 +52,6 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 		return
 	}
 	c.keeper.Lead(ctx, totals.Latest, skew, own)
-	if totals.Restored { // the first change decides how reports are numbered from here on
-		l.AwaitFormat()
-	}
 	l.DateGaps()
 	l.UpdateNotes(watch.GapOfPruned)
 	c.stats.terms.Add(1)
@@ -69,6 +67,7 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 		l.Retain(c.cfg.Retention, l.manager.Topology, func() time.Duration { return l.analysis.Latest().Behind })
 	})
 	duties.Go(func() { l.manager.KeepHistory(c.cfg.Retention.FindingAge) })
+	duties.Go(func() { l.manager.KeepDiary(c.cfg.Retention.FindingAge, c.cfg.Labels) })
 	duties.Go(l.shed)
 	duties.Go(l.records.IndexReports)
 	for _, duty := range c.duties {

@@ -10,7 +10,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/collector/store"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 )
 
 // silencedHosts returns the hosts of threeHosts for whose cables no alert would be sent.
@@ -95,8 +95,8 @@ func TestTwoQuickLoadsDateOnlyTheCablesThatTheyChange(t *testing.T) {
 	c.stop(c.nodes...)
 	c.start(c.nodes...)
 	_, l := c.leader()
-	cabling := locate.DecodeCabling(l.manager.Scope().Cabling)
-	if old, added := cabling[locate.PartOf("a", "leaf")], cabling[locate.PartOf("c", "leaf")]; old.Since != 0 || added.Since == 0 {
+	cabling := seam.DecodeCabling(l.manager.Scope().Cabling)
+	if old, added := cabling[seam.PartOf("a", "leaf")], cabling[seam.PartOf("c", "leaf")]; old.Since != 0 || added.Since == 0 {
 		t.Errorf("the old cable is %+v, and the added one %+v", old, added)
 	}
 }

@@ -6,7 +6,9 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/alert"
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/metrics"
+	"dropsight/internal/collector/openapi"
 	"dropsight/internal/collector/web"
 	"dropsight/internal/creds"
 )
@@ -30,6 +32,9 @@ func OnCall(alerts *alert.Alerter) func(*Collector) {
 			return loss, l.Confirm(ctx)
 		}))
 		c.Handle("GET "+metrics.Path, creds.Viewer, newExporter(c, alerts))
+		c.Handle("GET "+openapi.Path, creds.Viewer, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			httpapi.WriteBody(w, http.StatusOK, httpapi.ContentJSON, openapi.Description())
+		}))
 		c.addAlerts(alerts)
 	}
 }

@@ -46,7 +46,6 @@ func (c *Collector) takeTurn(ctx context.Context, records int, part *api.Part) e
 		switch httpapi.StatusOf(err) {
 		case http.StatusTooManyRequests:
 			refusal = ingest.ErrNotItsTurn
-		case http.StatusNotFound: // a leader of 0.5.0 gives no turns
 		default:
 			return err
 		}

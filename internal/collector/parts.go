@@ -29,9 +29,6 @@ func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) erro
 	if upload == 0 || n == 0 || n > of || of > api.MaxParts {
 		return httpapi.BadRequest(`it needs an "upload", and a "part" from 1 to "of", which is at most %d`, api.MaxParts)
 	}
-	if err := c.checkTakesParts(); err != nil {
-		return err
-	}
 	upload, err := c.scopedUpload(upload, fleet.CallerOf(r), n > 1)
 	if err != nil {
 		return err
@@ -51,9 +48,6 @@ func (c *Collector) serveUploadPart(w http.ResponseWriter, r *http.Request) erro
 // Callers of the shared file that hold no host cannot be told apart: their parts may come from any address.
 // An upload that has begun keeps its id, although its caller may since have taken or lost a host.
 func (c *Collector) scopedUpload(upload uint64, caller identity.Caller, begun bool) (uint64, error) {
-	if c.node.Format() < store.Format7 { // older nodes must stage a caller's parts under the same id
-		return upload, nil
-	}
 	scopedBy := func(owner any) uint64 {
 		digest := sha256.Sum256(fmt.Appendf(nil, "%d %#v", upload, owner))
 		return binary.BigEndian.Uint64(digest[:])
@@ -112,21 +106,6 @@ func (c *Collector) checkStagedNames(part api.Part) error {
 		return httpapi.Refuse(http.StatusServiceUnavailable, "%v", err)
 	}
 	return refusal
-}
-
-// checkTakesParts answers as a node of an older version does, for as long as the group may have one.
-func (c *Collector) checkTakesParts() error {
-	check := func() error {
-		if c.node.Format() < store.Format6 {
-			return httpapi.Refuse(http.StatusConflict, "an upload cannot have parts until every collector is upgraded")
-		}
-		return nil
-	}
-	err := c.ifCurrent(check(), check)
-	if httpapi.StatusOf(err) == http.StatusConflict {
-		return httpapi.Refuse(http.StatusNotFound, "%v", err)
-	}
-	return err
 }
 
 // checkSaved returns the answer to a last part that has been committed. Until this node has caught up,

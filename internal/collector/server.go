@@ -19,6 +19,7 @@ import (
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/timeline"
 	"dropsight/internal/creds"
+	"dropsight/internal/stream"
 )
 
 const (
@@ -37,10 +38,15 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 
 // Handle adds a route that any node answers, for those who can act as role.
 func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
+	c.roles[pattern] = role
 	if role == creds.Viewer {
 		h = c.replies.Bound(h)
 	}
-	c.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+	c.mux.Handle(pattern, c.forRole(role, h))
+}
+
+func (c *Collector) forRole(role creds.Role, h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch has := c.cfg.Credentials.PeerRole(r.TLS); {
 		case has == "":
 			w.Header().Set("Connection", "close")
@@ -53,8 +59,24 @@ func (c *Collector) Handle(pattern string, role creds.Role, h http.Handler) {
 	})
 }
 
-func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *http.Request) error) {
+// handleStreamed adds a route for agents whose requests may also come on a stream, or begin one.
+func (c *Collector) handleStreamed(pattern string, h http.Handler) {
+	c.streamed.Handle(pattern, c.forRole(creds.Agent, h))
 	c.Handle(pattern, creds.Agent, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if stream.Wanted(r) && !httpapi.Expired(r) {
+			c.streams.Accept(w, r)
+			return
+		}
+		if c.conns.Many() {
+			stream.Offer(w)
+		}
+		h.ServeHTTP(w, r)
+	}))
+}
+
+// fromAgent makes the handler of a heartbeat or an upload.
+func (c *Collector) fromAgent(h func(http.ResponseWriter, *http.Request) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r = fleet.WithCaller(r, c.cfg.Credentials, c.timeline.Wall())
 		if httpapi.Expired(r) {
 			w.Header().Set("Connection", "close")
@@ -73,7 +95,7 @@ func (c *Collector) handleAgent(pattern string, h func(http.ResponseWriter, *htt
 		if err := h(w, r); err != nil {
 			httpapi.WriteError(w, err)
 		}
-	}))
+	})
 }
 
 func (c *Collector) mustWaitForTimeline(r *http.Request) bool {
@@ -106,6 +128,9 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 		}
 		if strings.HasPrefix(pattern, "PUT "+api.PathTopology) || pattern == "POST "+pathOffer { // megabytes, perhaps from another site
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(writeTimeout))
+		}
+		if api.IsTest(r.URL.Path) {
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(api.TestWait))
 		}
 		command := isCommand(r, role)
 		if err := c.checkAwaited(r); command && err != nil {
@@ -189,9 +214,10 @@ func (c *Collector) serve(server *http.Server, listener net.Listener) error {
 }
 
 // stop gives the last replies a moment to leave.
-func stop(server *http.Server) {
+func stop(server *http.Server, streams *stream.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), 200*time.Millisecond)
 	defer cancel()
 	_ = server.Shutdown(ctx)
 	server.Close()
+	streams.Shutdown(ctx)
 }

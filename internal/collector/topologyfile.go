@@ -13,6 +13,9 @@ func (cfg *Config) ReadTopology(path string) (err error) {
 	cfg.TopologyFile = path
 	cfg.Topology, err = topology.Load(path)
 	if err == nil {
+		if file, err := topology.ReadFile(path); err == nil {
+			cfg.Labels, _ = topology.ParseLabels(file) // a node must start without them
+		}
 		return nil
 	}
 	var held bool

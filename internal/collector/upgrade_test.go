@@ -29,7 +29,7 @@ func (c *cluster) released(version, name string) []byte {
 
 func TestTheDataOfAReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
-	for _, version := range []string{"v0.1.0", "v0.2.0", "v0.3.0", "v0.4.0"} {
+	for _, version := range []string{"v0.1.0", "v0.2.0", "v0.3.0", "v0.4.0", "v0.5.0", "v0.6.0"} {
 		t.Run(version, func(t *testing.T) { opensWhole(t, version) })
 	}
 }
@@ -79,6 +79,25 @@ func opensWhole(t *testing.T, version string) {
 				t.Errorf("after a lift, the silences are %s", body)
 			}
 		})
+	}
+}
+
+// That store has 20 hosts, 28 reports, and the settings of `--locator mapped`.
+func TestTheStoreOfTheMappedLocatorOpensWhole(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, "")
+	n := c.nodes[0]
+	c.restore(n.Dir, strings.NewReader(string(c.released("mapped", "state.db"))))
+	c.start(n)
+	c.leader()
+	var reports []api.SavedReport
+	_, _, body := c.request(creds.Viewer, n, http.MethodGet, api.PathReports, nil)
+	if c.must(json.Unmarshal([]byte(body), &reports)); len(reports) != 28 {
+		t.Errorf("%d reports are left", len(reports))
+	}
+	_, _, csv := c.request(creds.Viewer, n, http.MethodGet, api.PathTopology, nil)
+	if strings.Count(csv, ",host,") != 20 {
+		t.Errorf("the settings give this topology:\n%s", csv)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/ingest"
 	"dropsight/internal/collector/replica"
@@ -45,6 +46,14 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 			c.stats.refused.Add(1)
 		}
 	}()
+	if c.node.Format() < leastFormat { // it may only be behind
+		if _, err := c.catchUps.Submit(struct{}{}, 1); err != nil {
+			return fleet.Repeatable(err)
+		}
+	}
+	if err := checkFormat(c.node.Format()); err != nil {
+		return err
+	}
 	var revocations string
 	var unowned uint64
 	var allow func(*api.Report) error
@@ -70,9 +79,10 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 	if httpapi.IsCBOR(r) && r.ContentLength > 0 && part == nil {
 		limit = api.MaxWholeUpload
 	}
+	parse := parserFor(c.node.Format(), part)
 	release, err := c.gate.Admit(w, r, limit, func(read []byte) error {
 		body = read
-		u, refusal = ingest.ParseUpload(body, httpapi.IsCBOR(r), allow)
+		u, refusal = parse(body, httpapi.IsCBOR(r), allow)
 		return nil
 	})
 	if err != nil {
@@ -81,7 +91,7 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 	defer release()
 	err = c.ifCurrent(refusal, func() (err error) {
 		if err = checkCaller(); err == nil {
-			u, err = ingest.ParseUpload(body, httpapi.IsCBOR(r), allow)
+			u, err = parse(body, httpapi.IsCBOR(r), allow)
 		}
 		return err
 	})
@@ -93,9 +103,6 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 		return httpapi.BadRequest("a part needs at least one report")
 	case u.Count == 0:
 		return nil
-	}
-	if err := checkFormat(u, c.node.Format()); err != nil {
-		return err
 	}
 	end, err := c.gate.Begin(u.Agent)
 	if err != nil {
@@ -110,7 +117,7 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 		if err := c.gate.Staging.Enter(*part, int64(len(records)), c.uploadsUnderWay); err != nil {
 			return err
 		}
-		records = records.Stage(*part, c.node.Format())
+		records = records.Stage(*part, leastFormat)
 	}
 	leader, err := c.uploads.Submit(checkedUpload{records, revocations, unowned}, len(records))
 	if err != nil && httpapi.StatusOf(err) == http.StatusInternalServerError {
@@ -124,10 +131,19 @@ func (c *Collector) takeUpload(w http.ResponseWriter, r *http.Request, part *api
 	return nil
 }
 
-// checkFormat holds back an upload that some member may be too old to apply.
-func checkFormat(u ingest.Upload, inForce int) error {
-	if len(u.Retired) > 0 && inForce < leastFormat {
-		return httpapi.Refuse(http.StatusServiceUnavailable, "this node takes merged reports once it knows that every member runs 0.4.0 or later")
+// parserFor leaves a part's reports as CBOR, since the limits of its upload go by their bytes as saved.
+func parserFor(inForce int, part *api.Part) func([]byte, bool, func(*api.Report) error) (ingest.Upload, error) {
+	if part == nil && inForce >= store.Format8 {
+		return ingest.ParseCompactly
+	}
+	return ingest.ParseUpload
+}
+
+// checkFormat holds back uploads under an older leader, which a node can meet if that was down when it started.
+func checkFormat(inForce int) error {
+	if inForce < leastFormat {
+		return httpapi.Refuse(http.StatusServiceUnavailable,
+			"this node takes reports once it knows that every member runs 0.6.0 or later")
 	}
 	return nil
 }

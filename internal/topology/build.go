@@ -9,10 +9,13 @@ import (
 	"sync"
 )
 
-// New builds a topology from rows. An error names the line at fault.
-func New(rows []Row) (*Topology, error) {
+// New builds a topology from rows. An error has a line for each row at fault.
+func New(rows []Row) (*Topology, error) { return build(rows, &problems{}) }
+
+// build is New for the rows that are left of a file which may have had problems already.
+func build(rows []Row, wrong *problems) (*Topology, error) {
 	if len(rows) == 0 {
-		return nil, errors.New("the topology lists no interfaces")
+		return nil, cmp.Or(wrong.err(nil), errors.New("the topology lists no interfaces"))
 	}
 	b := builder{
 		t:        &Topology{named: map[string]DeviceID{}},
@@ -21,18 +24,8 @@ func New(rows []Row) (*Topology, error) {
 		firstRow: map[netip.Addr]*Row{},
 		vrfs:     map[netip.Addr]string{},
 	}
-	// Peers come second, since a row may name one that is described further down.
-	for _, pass := range []func(*Row) error{b.addInterface, b.addCable} {
-		for i := range rows {
-			row := &rows[i]
-			if row.Line == 0 && row.File == "" {
-				row = new(*row)
-				row.Line = i + 1
-			}
-			if err := pass(row); err != nil {
-				return nil, err
-			}
-		}
+	if err := wrong.err(b.addRows(rows, wrong)); err != nil {
+		return nil, err
 	}
 	b.numberLinks()
 	b.attachAddresses()
@@ -43,6 +36,34 @@ func New(rows []Row) (*Topology, error) {
 	t.stable = sync.OnceValue(func() *stableIDs { return t.restoreIDs(SavedIDs{}) })
 	t.losses = func() losses { return losses{} }
 	return t, nil
+}
+
+// addRows leaves out the rows that are wrong. It returns what kept it from trying them all.
+func (b *builder) addRows(rows []Row, wrong *problems) error {
+	var sound []*Row
+	for i := range rows {
+		row := &rows[i]
+		if row.Line == 0 && row.File == "" {
+			row = new(*row)
+			row.Line = i + 1
+		}
+		if err := b.addInterface(row); err == nil {
+			sound = append(sound, row)
+		} else if b.switches > maxSwitches {
+			return err
+		} else if err := wrong.add(err, row.Device); err != nil {
+			return err
+		}
+	}
+	for _, row := range sound { // peers come second, since a row may name one that is described further down
+		if _, known := b.t.Named(row.PeerDevice); !known && wrong.excused[fold(row.PeerDevice)] {
+			continue
+		}
+		if err := b.addCable(row); err != nil && wrong.add(err, row.PeerDevice) != nil {
+			return errTooManyProblems
+		}
+	}
+	return nil
 }
 
 type builder struct {

@@ -73,11 +73,12 @@ func Parse(data []byte) (*Topology, error) {
 			return t, nil
 		}
 	}
-	rows, err := ParseRows(data)
+	var wrong problems
+	rows, err := readRows(data, &wrong, true, "vrf")
 	if err != nil {
-		return nil, err
+		return nil, wrong.err(err)
 	}
-	return New(rows)
+	return build(rows, &wrong)
 }
 
 // hashInVRF is how a comment shows that was added to what CSV wrote. In any other column it would differ from the cable's other end.
@@ -108,7 +109,14 @@ func ParsePartialRows(data []byte) ([]Row, error) {
 }
 
 // parseRows checks each row, but not that they agree.
-func parseRows(data []byte, trailingComments bool, optional ...string) (rows []Row, err error) {
+func parseRows(data []byte, trailingComments bool, optional ...string) ([]Row, error) {
+	var wrong problems
+	rows, err := readRows(data, &wrong, trailingComments, optional...)
+	return rows, wrong.err(err)
+}
+
+// readRows leaves out the rows that are wrong by themselves. Its error is what kept it from reading them all.
+func readRows(data []byte, all *problems, trailingComments bool, optional ...string) (rows []Row, err error) {
 	if len(data) > MaxSize {
 		return nil, ErrTooLarge
 	}
@@ -140,8 +148,11 @@ func parseRows(data []byte, trailingComments bool, optional ...string) (rows []R
 		if comment := strings.HasPrefix(row.Device, "#") || r.Hashed && wrong != nil; comment {
 			return nil
 		}
+		if wrong = cmp.Or(r.Excess, wrong); wrong != nil {
+			return all.add(wrong, row.Device)
+		}
 		rows = append(rows, row)
-		return cmp.Or(r.Excess, wrong)
+		return nil
 	})
 	return rows, err
 }

@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -236,7 +237,10 @@ func (m *matching) links() map[LinkID]LinkID {
 		from, to         DeviceID
 		fromPort, toPort string
 	}
-	matched, taken := map[LinkID]LinkID{}, map[LinkID]bool{}
+	matched, taken := m.linksByAddress(), map[LinkID]bool{}
+	for _, is := range matched {
+		taken[is] = true
+	}
 	ignore, lost := func(string) string { return "" }, m.portsLost()
 	passes := [][2]func(string) string{{fold, fold}, {fold, ignore}, {ignore, fold}, {ignore, ignore}}
 	for pass, port := range passes {
@@ -270,6 +274,24 @@ func (m *matching) links() map[LinkID]LinkID {
 				matched[was[0]], taken[is[0]] = is[0], true
 				matched[m.from.Links[was[0]].Reverse] = m.to.Links[is[0]].Reverse
 			}
+		}
+	}
+	return matched
+}
+
+// linksByAddress matches the cables whose ports went by their addresses, as those do that traces have found.
+func (m *matching) linksByAddress() map[LinkID]LinkID {
+	matched := map[LinkID]LinkID{}
+	for was, link := range m.from.Links {
+		near, _ := netip.ParseAddr(link.FromPort) // no port has the zero address
+		far, _ := netip.ParseAddr(link.ToPort)
+		is, found := m.to.PortLink(near)
+		back, foundBack := m.to.PortLink(far)
+		from, fromStays := m.devices[link.From]
+		to, toStays := m.devices[link.To]
+		sameCable := found && foundBack && m.to.Links[is].Reverse == back
+		if sameCable && fromStays && toStays && m.to.Links[is].From == from && m.to.Links[is].To == to {
+			matched[LinkID(was)] = is
 		}
 	}
 	return matched

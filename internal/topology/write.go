@@ -10,22 +10,23 @@ import (
 	"dropsight/internal/topology/table"
 )
 
-// CSV writes the topology as a clean file, with each cable stated from both ends.
-// Parsing it gives the same device and link ids.
-func (t *Topology) CSV() []byte {
-	records := [][]string{columns}
+// Rows returns those of a clean file, with each cable stated from both ends.
+// New gives them the same device and link ids.
+func (t *Topology) Rows() (rows []Row) {
 	for id, d := range t.Devices {
 		role := RoleSwitch
 		if d.Host {
 			role = RoleHost
 		}
-		before, addrs := len(records), maps.Clone(t.portAddrs[id])
+		before, addrs := len(rows), maps.Clone(t.portAddrs[id])
 		add := func(port, peerDevice, peerPort string) {
+			row := Row{Device: d.Name, Role: role, Port: port, PeerDevice: peerDevice, PeerPort: peerPort}
 			for _, a := range addrs[port] {
-				records = append(records, []string{d.Name, role, port, a.String(), peerDevice, peerPort, t.addresses[a].vrf})
+				row.Address, row.VRF = a.String(), t.addresses[a].vrf
+				rows = append(rows, row)
 			}
 			if addrs[port] == nil {
-				records = append(records, []string{d.Name, role, port, "", peerDevice, peerPort, ""})
+				rows = append(rows, row)
 			}
 			delete(addrs, port)
 		}
@@ -36,9 +37,18 @@ func (t *Topology) CSV() []byte {
 		for _, port := range slices.Sorted(maps.Keys(addrs)) {
 			add(port, "", "")
 		}
-		if len(records) == before { // a device with no cable and no address still needs a row
-			records = append(records, []string{d.Name, role, "lo", "", "", "", ""})
+		if len(rows) == before { // a device with no cable and no address still needs a row
+			add("lo", "", "")
 		}
+	}
+	return rows
+}
+
+// CSV writes the topology's Rows as a file.
+func (t *Topology) CSV() []byte {
+	records := [][]string{columns}
+	for _, r := range t.Rows() {
+		records = append(records, []string{r.Device, r.Role, r.Port, r.Address, r.PeerDevice, r.PeerPort, r.VRF})
 	}
 	if last := len(columns) - 1; !slices.ContainsFunc(records[1:], func(r []string) bool { return r[last] != "" }) {
 		for i := range records {

@@ -275,11 +275,18 @@ func annotations(event Event) map[string]string {
 	if f.ID == blindID {
 		notes["command"] = "dropsight status"
 	}
+	if len(f.Links()) > 0 {
+		notes["confirmed"] = strconv.FormatBool(f.Confirmed)
+	}
 	if l := f.Link; l != nil {
 		notes["from_device"], notes["from_port"], notes["to_device"], notes["to_port"] = l.FromDevice, l.FromPort, l.ToDevice, l.ToPort
 	}
 	if f.LossRate > 0 && f.Kind != api.Delay {
 		notes["loss_rate"] = strconv.FormatFloat(f.LossRate, 'g', 3, 64)
+		notes["loss_rate_peak"] = strconv.FormatFloat(max(f.LossRatePeak, f.LossRate), 'g', 3, 64)
+	}
+	if f.Drain != nil {
+		notes["drain"] = string(f.Drain.Safety)
 	}
 	if g := event.Group; g != nil {
 		notes["findings"], notes["hosts"] = strconv.Itoa(g.Findings), strings.Join(g.OpenOn, ", ")

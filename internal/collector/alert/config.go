@@ -27,6 +27,7 @@ type receiver struct {
 	name   string // safe to show: a URL may hold a secret
 	key    string // of its ledger
 	origin string // the root of its server
+	url    url.URL
 	// send may run several times at once, but never for the same finding.
 	send func(context.Context, []Event) error
 	// tidy, if set, runs beside the sender and ends strays, and the alerts that a restore forgot. Other receivers get a Restored event.
@@ -102,7 +103,7 @@ func (c Config) receivers() (receivers []*receiver, err error) {
 		anonymous := *u
 		anonymous.User = nil // a new password is the same receiver
 		r.name, r.key = name, fmt.Sprintf("alert/%.12x", sha256.Sum256([]byte(anonymous.String())))
-		r.origin = originOf(u)
+		r.origin, r.url = originOf(u), *u
 		r.page, r.labels = strings.TrimRight(c.PageURL, "/"), labels
 		if !slices.ContainsFunc(receivers, func(other *receiver) bool { return other.key == r.key }) {
 			if receivers = append(receivers, r); isAlertmanager {

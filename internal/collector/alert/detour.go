@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -24,12 +25,16 @@ const targetHeader = "Dropsight-Receiver"
 type detour struct {
 	peers   http.RoundTripper
 	address string
+	denied  bool // the receiver has turned this node away, so the peer is to use its own password
 }
 
 // RoundTrip sends a request through the peer.
 func (d *detour) RoundTrip(req *http.Request) (*http.Response, error) {
 	out := req.Clone(req.Context())
 	out.Header.Set(targetHeader, req.URL.String())
+	if d.denied {
+		out.Header.Del("Authorization")
+	}
 	out.URL, out.Host = &url.URL{Scheme: "https", Host: d.address, Path: PathDetour}, ""
 	return d.peers.RoundTrip(out)
 }
@@ -47,7 +52,7 @@ func (a *Alerter) sendThrough(ctx context.Context, peers Peers, address string, 
 	for _, r := range stuck {
 		if len(stuck) == 1 || len(a.betterPlaced(ctx, only, []*receiver{r}, a.current.Load().receivers...)) > 0 {
 			slog.Warn("sending alerts through another node, because this one cannot reach their receiver", "receiver", r.name, "through", address)
-			a.detours.Store(r.origin, &detour{peers.Transport, address})
+			a.detours.Store(r.origin, &detour{peers.Transport, address, r.deniedDuring(a.outages())})
 		}
 	}
 }
@@ -71,6 +76,18 @@ func routed(direct *http.Client, req *http.Request) (via *http.Client, done func
 	}
 }
 
+// userFor returns the name and password, if any, of this node's receiver that a URL belongs to.
+func (a *Alerter) userFor(target *url.URL) *url.Userinfo {
+	for _, r := range a.current.Load().receivers {
+		isWebhook := r.cluster == nil && r.url.RequestURI() == target.RequestURI()
+		isAlertmanager := r.cluster != nil && strings.HasPrefix(target.Path, strings.TrimRight(r.url.Path, "/")+"/")
+		if r.origin == originOf(target) && (isWebhook || isAlertmanager) {
+			return r.url.User
+		}
+	}
+	return nil
+}
+
 // ServeDetour answers PathDetour. It calls no server but those of this node's own receivers.
 func (a *Alerter) ServeDetour(w http.ResponseWriter, r *http.Request) {
 	target, err := url.Parse(r.Header.Get(targetHeader))
@@ -84,6 +101,10 @@ func (a *Alerter) ServeDetour(w http.ResponseWriter, r *http.Request) {
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL, p.Out.Host = target, ""
 			p.Out.Header.Del(targetHeader)
+			if user := a.userFor(target); user != nil && p.Out.Header.Get("Authorization") == "" {
+				password, _ := user.Password()
+				p.Out.SetBasicAuth(user.Username(), password)
+			}
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
 	}

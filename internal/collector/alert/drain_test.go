@@ -12,14 +12,18 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/impact"
 	"dropsight/internal/creds"
+	"dropsight/internal/topology"
 )
 
 func between(from, to string) func(*api.Finding) {
 	return func(f *api.Finding) {
 		f.Link = &api.Link{FromDevice: from, FromPort: "to-" + to, ToDevice: to, ToPort: "to-" + from}
+		f.Confirmed = true
 	}
 }
 
@@ -40,7 +44,12 @@ func fourByFour() (f api.Fabric) {
 }
 
 // startHook runs the hook beside a collector that has the store's findings and silences. drained returns what it has drained.
+// That collector lists no open findings, so that suspected siblings mask none of the other rules.
 func startHook(t *testing.T, store *memory, fabric func() api.Fabric) (address string, drained func() string) {
+	return startHookListing(t, store, &memory{}, fabric)
+}
+
+func startHookListing(t *testing.T, store, listed *memory, fabric func() api.Fabric) (string, func() string) {
 	python, dir, address := program(t, "python3"), t.TempDir(), freeAddress(t)
 	in := func(name string) string { return filepath.Join(dir, name) }
 	check(t, creds.Init(dir))
@@ -49,8 +58,8 @@ func startHook(t *testing.T, store *memory, fabric func() api.Fabric) (address s
 	collector := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var reply any
 		switch r.URL.Path {
-		case api.PathFabric:
-			reply = fabric()
+		case api.PathImpact:
+			reply = impactOn(t, fabric(), listed, r)
 		case api.PathMutes:
 			reply, _ = store.Mutes(r.Context())
 		default:
@@ -156,4 +165,98 @@ func TestDrainHookDrainsALinkThatFailsAgainBeforeItsAlertResolves(t *testing.T) 
 	if got := drained(); got != "tor1 to-spine1\n" {
 		t.Errorf("drained:\n%s", got)
 	}
+}
+
+func TestDrainHookWaitsUntilAPlaceIsConfirmed(t *testing.T) {
+	r := newRig(t)
+	address, drained := startHook(t, r.memory, fourByFour)
+	r.fail = func(e Event) error {
+		return webhook{"http://dropsight:secret@" + address}.send(t.Context(), []Event{e})
+	}
+	unconfirmed := func(f *api.Finding) { f.Confirmed = false }
+	r.put("guess", between("tor0", "spine0"), unconfirmed)
+	r.put("lasts", between("tor1", "spine1"), unconfirmed)
+	r.expect("guess firing, lasts firing")
+	r.put("lasts", between("tor1", "spine1"))
+	eventually(t, "a drain", func() bool { return drained() != "" })
+	if got := drained(); got != "tor1 to-spine1\n" {
+		t.Errorf("drained:\n%s", got)
+	}
+}
+
+func TestAnAlertSaysWhetherItsPlaceIsConfirmed(t *testing.T) {
+	for want, f := range map[string]api.Finding{
+		"true":  {Link: new(uplink("swp1")), Confirmed: true},
+		"false": {Link: new(uplink("swp1"))},
+		"":      {Host: "web1"},
+	} {
+		if got := annotations(Event{Finding: &f})["confirmed"]; got != want {
+			t.Errorf("it says %q, want %q", got, want)
+		}
+	}
+}
+
+func TestDrainHookCountsOnNoLinkThatAFindingSuspects(t *testing.T) {
+	r := newRig(t)
+	address, drained := startHookListing(t, r.memory, r.memory, fourByFour)
+	listed := func(f *api.Finding) { f.Link, f.Suspects = nil, []api.Link{*f.Link} }
+	r.put("named", between("spine1", "tor0"), taken)
+	r.put("listed", between("tor1", "spine1"), listed)
+	check(t, r.round())
+	hook := webhook{"http://dropsight:secret@" + address}
+	for _, tor := range []string{"tor0", "tor1", "tor2"} {
+		r.put(tor, between(tor, "spine0"))
+		check(t, r.round())
+		event := r.heard[slices.IndexFunc(r.heard, func(e Event) bool { return e.Finding.ID == tor })]
+		if hook.send(t.Context(), []Event{event}) != nil { // the command's first run fails
+			check(t, hook.send(t.Context(), []Event{event}))
+		}
+		r.put(tor, closed)
+	}
+	if got := drained(); got != "tor2 to-spine0\n" {
+		t.Errorf("drained:\n%s", got)
+	}
+}
+
+// impactOn answers as a leader does that has this fabric and the store's open findings.
+func impactOn(t *testing.T, fabric api.Fabric, store *memory, r *http.Request) *api.Impact {
+	var rows []topology.Row
+	for _, p := range fabric.Ports {
+		row := topology.Row{Device: p.FromDevice, Role: "switch", Port: p.FromPort}
+		row.PeerDevice, row.PeerPort = p.ToDevice, p.ToPort
+		rows = append(rows, row)
+	}
+	for i := range 4 {
+		host, tor := fmt.Sprint("web", i+1), fmt.Sprint("tor", i)
+		row := topology.Row{Device: host, Role: "host", Port: "to-" + tor, Address: fmt.Sprint("192.0.2.", i+1)}
+		row.PeerDevice, row.PeerPort = tor, "to-"+host
+		rows = append(rows, row)
+	}
+	cabling, err := topology.New(rows)
+	check(t, err)
+	within, err := time.ParseDuration(r.FormValue("within"))
+	check(t, err)
+	unfit, traced := map[api.Link]bool{}, map[api.Link]bool{}
+	for _, p := range fabric.Ports {
+		drained := slices.Contains(strings.Split(r.FormValue("without"), ","), p.FromDevice+":"+p.FromPort)
+		unfit[p.Link], traced[p.Link] = p.Unwatched || drained, *p.CrossedAgo < within.Seconds()
+	}
+	store.mu.Lock()
+	defer store.mu.Unlock()
+	for _, f := range store.findings {
+		for _, l := range f.Links() {
+			unfit[l] = unfit[l] || f.State == api.Open
+		}
+	}
+	state := impact.Fabric{
+		Topology: cabling,
+		Unfit:    func(l topology.LinkID) bool { return unfit[cabling.API(l)] },
+		Traced:   func(l topology.LinkID) bool { return traced[cabling.API(l)] },
+	}
+	for l := range topology.LinkID(len(cabling.Links)) {
+		if link := cabling.API(l); link.FromDevice == r.FormValue("device") && link.FromPort == r.FormValue("port") {
+			return &api.Impact{Links: []api.Link{link, link.Reverse()}, Drain: state.Drain(l)}
+		}
+	}
+	return nil
 }

@@ -86,6 +86,7 @@ func (e *entry) update(f *api.Finding) {
 	if f.Acknowledged == nil && (acknowledged(e.Told) || e.Attempt != nil && acknowledged(e.Attempt.View)) {
 		e.Recurrence = recurrence(f) // the store ends an acknowledgement when the fault comes back or gets worse
 	}
+	e.Recurrence = max(e.Recurrence, f.Worsened)
 }
 
 // relist makes a shortlist that has gained a link that it never had another place. It reports whether the entry has changed.

@@ -69,7 +69,7 @@ func (l *ledger) admit(f *api.Finding) {
 }
 
 func (l *ledger) add(f *api.Finding) *entry {
-	e := &entry{Admitted: f.Revision, finding: f}
+	e := &entry{Admitted: f.Revision, Recurrence: f.Worsened, finding: f}
 	l.Entries[f.ID], l.dirty = e, true
 	return e
 }

@@ -23,7 +23,7 @@ func summary(f *api.Finding) string {
 	default:
 		text = fmt.Sprintf("%s: %s (no link is blamed)", where, what)
 	}
-	parts := []string{text, sizes(f), ending(f)}
+	parts := []string{text, sizes(f), ending(f), drainLeaves(f)}
 	return strings.Join(slices.DeleteFunc(parts, func(s string) bool { return s == "" }), "; ")
 }
 
@@ -46,6 +46,13 @@ func sizes(f *api.Finding) string {
 		}
 		return fmt.Sprintf("%d-%d", s.MinBytes, s.MaxBytes)
 	}) + " bytes"
+}
+
+func drainLeaves(f *api.Finding) string {
+	if f.Drain == nil {
+		return ""
+	}
+	return render.Inert(f.Drain.Summary)
 }
 
 func unreachable(f *api.Finding) string {

@@ -11,8 +11,8 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/term"
-	"dropsight/internal/locate"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -24,16 +24,22 @@ const maxUnread = 128 << 20
 type Options struct {
 	// CriticalLoss is the loss rate from which a finding is critical, not a warning. Zero is the default.
 	CriticalLoss float64
+	// Tapes is as in collector.Config.
+	Tapes string
 }
 
 // Scope is the fleet as it is planned at one moment.
 type Scope struct {
 	Topology *topology.Topology
-	Cabling  []byte     // an encoded locate.Cabling, as the load of Topology left it
-	Plan     *plan.Plan // nil while there is nobody to probe
+	Cabling  []byte     // an encoded seam.Cabling, as the load of Topology left it
+	Plan     *plan.Plan // nil while there is nobody to probe, or the reports are to wait
 	Hosts    []topology.DeviceID
 	Interval time.Duration          // between heartbeats
 	Running  func(host string) bool // the plan takes its agent to be
+	// Differences say in words how Topology corrects the operator's file.
+	Differences []string
+	// Mapped is when agents had the rates of the first cabling that was found, if reports waited for that. See unrated.
+	Mapped api.Instant
 	// HostOf returns the host that had a name at some moment, or the empty id. It may be nil.
 	HostOf func(name string, at api.Instant) api.StableID
 }
@@ -48,8 +54,7 @@ type Analysis struct {
 
 	mu       sync.Mutex
 	tasks    map[string][]task // by host
-	steering steering
-	news     chan struct{} // holds one if a heartbeat has warnings or results
+	news     chan struct{}     // holds one if a heartbeat has warnings or results
 	unread   []Heard
 	bytes    int
 	progress progress
@@ -57,8 +62,8 @@ type Analysis struct {
 	foundAt  time.Duration // on the monotonic clock
 	failure  string
 
-	sabotage func(in locate.Input, plain bool)   // lets a test fail the locator
-	wrap     func(locate.Locator) locate.Locator // lets a test change its answers
+	sabotage func(in seam.Input, plain bool) // lets a test fail the locator
+	wrap     func(seam.Locator) seam.Locator // lets a test change its answers
 }
 
 // Heard is a heartbeat that the leader has accepted.
@@ -71,7 +76,7 @@ type Heard struct {
 
 // Overview is what the locator knows besides findings.
 type Overview struct {
-	locate.Coverage
+	seam.Coverage
 	Warm     bool               // background rests on enough to plan by
 	Topology *topology.Topology // by which links are numbered
 	Began    api.Instant        // when the term's first locator began to follow the traces
@@ -114,6 +119,16 @@ func (a *Analysis) publish(found Overview) {
 	a.found, a.foundAt = found, clock.Mono()
 }
 
+// Settled returns the settled links for an agent that holds some version of them, or nil if it needs none.
+func (a *Analysis) Settled(held uint64) *api.Settled {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if s := a.found.Settled; s != nil && held != 0 && held != s.Version {
+		return s
+	}
+	return nil
+}
+
 // fail counts a failure of the locator, and keeps it in the notices for the rest of the term.
 func (a *Analysis) fail(notice string) {
 	a.mu.Lock()
@@ -145,4 +160,11 @@ func (a *Analysis) Latest() Overview {
 		found.Notices = append(found.Notices, a.failure)
 	}
 	return found
+}
+
+// unrated reports whether a hit is light loss from before the cabling was found. Nobody knows how many probes
+// each link carried then, and the hit has no trace, so it would only give a standing fault a wrong rate or a rival.
+func (s *Scope) unrated(h api.Hit) bool {
+	const heavy = 4 // one probe in so many
+	return s.Mapped != 0 && h.At < s.Mapped && h.Kind == api.Loss && h.Harmed*heavy < h.Sent
 }

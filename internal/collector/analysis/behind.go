@@ -8,7 +8,7 @@ import (
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 )
 
 // An election decides no evidence. So while the analysis is behind, a note says from when on the evidence is undecided.
@@ -66,7 +66,7 @@ func lastDecided(tx *kv.Tx, located uint64) (uint64, error) {
 		return located, err
 	}
 	// Hits are weighed with those just before them. Findings list the hits that they count only for so long.
-	from = max(from.Add(-locate.ReplayLeast), last[0].Saved.Add(-locate.Replay))
+	from = max(from.Add(-seam.ReplayLeast), last[0].Saved.Add(-seam.Replay))
 	_, newest := store.Tail(tx, 0)
 	after, _ := store.Tail(tx, newest.Sub(from))
 	return min(after, located), nil

@@ -10,17 +10,17 @@ import (
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/term/termtest"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 )
 
 // filling is a locator that has no room for reports while it is full.
 type filling struct {
-	locate.Locator
+	seam.Locator
 	full  *atomic.Bool
 	steps *atomic.Int64
 }
 
-func (f filling) Step(m locate.Moment) locate.Ready {
+func (f filling) Step(m seam.Moment) seam.Ready {
 	ready := f.Locator.Step(m)
 	ready.Full = f.full.Load()
 	f.steps.Add(1)
@@ -33,8 +33,8 @@ func TestReportsWaitInTheStoreWhileTheLocatorIsFull(t *testing.T) {
 	var steps atomic.Int64
 	_, now := termtest.Start(t)
 	r := &rig{T: t, Analysis: &Analysis{Term: now}}
-	r.wrap = func(l locate.Locator) locate.Locator { return filling{l, &full, &steps} }
-	r.sabotage = func(in locate.Input, _ bool) { given.CompareAndSwap(false, in.Report != nil) }
+	r.wrap = func(l seam.Locator) seam.Locator { return filling{l, &full, &steps} }
+	r.sabotage = func(in seam.Input, _ bool) { given.CompareAndSwap(false, in.Report != nil) }
 	full.Store(true)
 	r.run(oneRack)
 	termtest.Eventually(t, "the first step", func() bool { return steps.Load() > 0 })
@@ -53,7 +53,7 @@ func TestANewLeaderIsAsFarBehindAsTheLast(t *testing.T) {
 	var busy atomic.Bool
 	_, now := termtest.Start(t)
 	r := &rig{T: t, Analysis: &Analysis{Term: now}}
-	r.wrap = func(l locate.Locator) locate.Locator { return undeciding{l, &busy} }
+	r.wrap = func(l seam.Locator) seam.Locator { return undeciding{l, &busy} }
 	from := r.Timeline.Now().Add(-time.Minute)
 	r.must(r.Change(store.Change{Notes: map[string][]byte{behindNote: kv.Key("", uint64(from))}}))
 	noted := func() api.Instant {

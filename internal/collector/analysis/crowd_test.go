@@ -10,7 +10,7 @@ import (
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term/termtest"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 )
 
 func TestANewLocatorRereadsLessBesideManyHeavyFaults(t *testing.T) {
@@ -56,7 +56,7 @@ func TestTheTimeOfASwampedLocatorIsBlind(t *testing.T) {
 	_, now := termtest.Start(t)
 	a := &Analysis{Term: now}
 	for _, swamped := range []bool{false, true} {
-		a.publish(Overview{Coverage: locate.Coverage{Swamped: swamped}})
+		a.publish(Overview{Coverage: seam.Coverage{Swamped: swamped}})
 		if found := a.Latest(); (found.Blind.Until != 0) != swamped || (len(found.Notices) > 0) != swamped {
 			t.Errorf("swamped is %v, the blind time %v, and the notices %q", swamped, found.Blind, found.Notices)
 		}

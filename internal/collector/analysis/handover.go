@@ -7,8 +7,8 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
-	"dropsight/internal/locate"
 	"dropsight/internal/locate/publish"
+	"dropsight/internal/locate/seam"
 )
 
 const (
@@ -34,14 +34,14 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	if err != nil {
 		return h, err
 	}
-	tail, began := store.Tail(tx, locate.Replay)
+	tail, began := store.Tail(tx, seam.Replay)
 	h.located, h.last, h.learnt = totals.Located, totals.Seq, store.Note(tx, learntNote)
-	needed, _ := store.Tail(tx, locate.ReplayLeast)
+	needed, _ := store.Tail(tx, seam.ReplayLeast)
 	bearable, err := bearableReplay(tx, h.located)
 	if err != nil {
 		return h, err
 	}
-	needed = min(needed, max(h.located-min(h.located, locate.ReplayReports), bearable))
+	needed = min(needed, max(h.located-min(h.located, seam.ReplayReports), bearable))
 	if note := store.Note(tx, settledNote); note != nil {
 		h.settled = kv.Number(note)
 		needed = min(needed, h.settled)
@@ -52,7 +52,7 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 	}
 	h.settled = max(h.settled, needed)
 	if pruned := store.PrunedUntil(tx); pruned != 0 { // the reports of a finding that has expired would open it again
-		counted, _ := store.Tail(tx, began.Add(locate.Replay).Sub(pruned.Add(api.CloseAfter)))
+		counted, _ := store.Tail(tx, began.Add(seam.Replay).Sub(pruned.Add(api.CloseAfter)))
 		tail = max(tail, counted, store.PrunedThrough(tx))
 	}
 	decided, err := lastDecided(tx, h.located)
@@ -77,7 +77,7 @@ func readHandover(tx *kv.Tx, now api.Instant) (h handover, err error) {
 // bearableReplay returns the report after which a new locator begins beside many standing faults, or else 0.
 // It weighs nothing until it has read all again, and each report then has dozens of hits.
 func bearableReplay(tx *kv.Tx, located uint64) (uint64, error) {
-	const many, partial, mostHits = 8, 0.1, locate.MostUnweighed / 2
+	const many, partial, mostHits = 8, 0.1, seam.MostUnweighed / 2
 	open, _, err := store.Findings(tx, store.FindingQuery{State: api.Open})
 	if err != nil || located == 0 {
 		return 0, err
@@ -85,11 +85,11 @@ func bearableReplay(tx *kv.Tx, located uint64) (uint64, error) {
 	standing, perSecond := 0, 0.0
 	for _, f := range open {
 		lasted := f.Until.Sub(f.From)
-		if f.Kind == api.Loss && f.Link != nil && f.LossRate < partial && lasted > locate.ReplayLeast {
+		if f.Kind == api.Loss && f.Link != nil && f.LossRate < partial && lasted > seam.ReplayLeast {
 			standing, perSecond = standing+1, perSecond+float64(f.Hits)/lasted.Seconds()
 		}
 	}
-	if standing < many || perSecond*locate.Replay.Seconds() < mostHits {
+	if standing < many || perSecond*seam.Replay.Seconds() < mostHits {
 		return 0, nil
 	}
 	last, _, err := store.Reports(tx, store.ReportQuery{After: located - 1, Limit: 1})

@@ -11,16 +11,16 @@ import (
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/term/termtest"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/must"
 )
 
 // Leaders that last only seconds leave ever more to read again, and each must still get through it.
 func TestANewLocatorIsSparedOldSurveys(t *testing.T) {
-	const saved = 2 * locate.ReplayReports
+	const saved = 2 * seam.ReplayReports
 	_, now := termtest.Start(t)
 	var reports, surveys atomic.Int64
-	r := &rig{T: t, Analysis: &Analysis{Term: now, sabotage: func(in locate.Input, _ bool) {
+	r := &rig{T: t, Analysis: &Analysis{Term: now, sabotage: func(in seam.Input, _ bool) {
 		if in.Report != nil {
 			surveys.Add(int64(len(in.Report.Surveys)))
 			reports.Add(1)
@@ -38,7 +38,7 @@ func TestANewLocatorIsSparedOldSurveys(t *testing.T) {
 	r.must(r.Change(store.Change{Located: saved, Notes: map[string][]byte{settledNote: kv.Key("", 0)}}))
 	r.run(oneRack)
 	termtest.Eventually(t, "it has read all again", func() bool { return reports.Load() == saved })
-	if got := surveys.Load(); got != locate.ReplayReports+1 {
+	if got := surveys.Load(); got != seam.ReplayReports+1 {
 		t.Errorf("it was given %d surveys", got)
 	}
 }
@@ -48,7 +48,7 @@ func TestHeartbeatsKeepTheirTalliesWhileANewLocatorReadsOldReports(t *testing.T)
 	_, now := termtest.Start(t)
 	tallies := make(chan int, 1)
 	r := &rig{T: t, Analysis: &Analysis{Term: now}}
-	r.sabotage = func(in locate.Input, _ bool) {
+	r.sabotage = func(in seam.Input, _ bool) {
 		switch {
 		case in.Roster != nil:
 			r.Hear(Heard{Agent: "a", Heartbeat: &api.Heartbeat{Tallies: []api.Tally{{}}}, At: r.Timeline.Now()}, 1)
@@ -139,10 +139,10 @@ func TestANewLocatorRereadsLittleButSkipsNothingUnweighed(t *testing.T) {
 		upload(10+run, 1000)
 	}
 	expect("a backlog from long ago", store.Change{Located: 100}, 100)
-	expect("a storm that was kept up with", store.Change{Located: 59_000}, 59_000-locate.ReplayReports)
+	expect("a storm that was kept up with", store.Change{Located: 59_000}, 59_000-seam.ReplayReports)
 	expect("flips of version 0.1", store.Change{Findings: []api.Finding{{ID: "f", Kind: api.Corruption, State: api.Open, Through: 21_000}}}, 20_000)
 	expect("flips not yet counted", store.Change{Notes: map[string][]byte{settledNote: kv.Key("", 21_000)}}, 21_000)
-	expect("flips counted", store.Change{Notes: map[string][]byte{settledNote: kv.Key("", 59_000)}}, 59_000-locate.ReplayReports)
+	expect("flips counted", store.Change{Notes: map[string][]byte{settledNote: kv.Key("", 59_000)}}, 59_000-seam.ReplayReports)
 	now = now.Add(time.Hour)
 	upload(3, 10)
 	expect("an hour without a leader", store.Change{}, 59_000)

@@ -10,12 +10,12 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term/termtest"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 )
 
 func TestTopologiesThatComeFasterThanALocatorStartsHoldUpNoFinding(t *testing.T) {
 	t.Parallel()
-	r := start(t, oneRack, func(in locate.Input, _ bool) {
+	r := start(t, oneRack, func(in seam.Input, _ bool) {
 		if in.Roster != nil { // a large fleet's start
 			time.Sleep(200 * time.Millisecond)
 		}

@@ -16,9 +16,7 @@ import (
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/watch"
-	"dropsight/internal/locate"
-	"dropsight/internal/locate/mapped"
-	"dropsight/internal/locate/old"
+	"dropsight/internal/locate/seam"
 )
 
 const (
@@ -44,8 +42,6 @@ const (
 	plainFor   = 5 * time.Second
 	// A failure this long after the last starts a new row.
 	failuresApart = time.Minute
-	// harmFormat is the first store format with findings of the kind harm.
-	harmFormat = 4
 )
 
 // session is one locator with its place in the saved reports.
@@ -61,7 +57,7 @@ type session struct {
 	// refused are the reports on which even a plain locator failed. It is given all the others.
 	refused map[uint64]bool
 
-	locator    locate.Locator
+	locator    seam.Locator
 	scope      *Scope
 	runs       *runs
 	places     *Places
@@ -142,7 +138,7 @@ func (q *session) run() (err error) {
 		if now := clock.Mono(); now-before > ingest.Stall {
 			listening = now + 2*q.scope.Interval // agents are not silent just because this process was
 		}
-		if s := q.latest(); s.Topology != q.scope.Topology || s.Plan != nil && s.Plan.Options.Mapped != q.scope.Plan.Options.Mapped {
+		if s := q.latest(); s.Topology != q.scope.Topology || !slices.Equal(s.Differences, q.scope.Differences) {
 			if replaceable != 0 && clock.Mono() > replaceable {
 				return nil
 			}
@@ -193,45 +189,39 @@ func (q *session) open() error {
 			return err
 		}
 	}
-	start := locate.Start{Findings: h.known, Settled: h.settled, Critical: q.CriticalLoss}
+	start := seam.Start{Findings: h.known, Settled: h.settled, Critical: q.CriticalLoss}
 	start.MTU, start.Port = q.scope.Plan.Options.MTU, q.scope.Plan.Options.Port
 	start.Classes = q.scope.Plan.Options.Classes
 	if !q.plain {
-		start.Topology = q.scope.Topology
+		start.Topology, start.Differences = q.scope.Topology, q.scope.Differences
 	}
 	q.seq, q.located, q.locator = max(h.after, q.floor), h.located, q.newLocator(start)
 	if q.wrap != nil {
 		q.locator = q.wrap(q.locator)
 	}
-	q.apply(locate.Input{Cabling: q.scope.Cabling})
-	q.apply(locate.Input{Skip: h.skipped})
+	q.apply(seam.Input{Cabling: q.scope.Cabling})
+	q.apply(seam.Input{Skip: h.skipped})
 	q.follow(q.scope)
 	if !q.afresh {
-		q.apply(locate.Input{Learnt: h.learnt})
+		q.apply(seam.Input{Learnt: h.learnt})
 	}
 	for name := range q.runs.latest {
-		q.apply(locate.Input{Expect: name})
+		q.apply(seam.Input{Expect: name})
 	}
 	return nil
 }
 
-func (q *session) newLocator(start locate.Start) locate.Locator {
-	if q.scope.Plan.Options.Mapped {
-		return mapped.Open(start)
-	}
+func (q *session) newLocator(start seam.Start) seam.Locator {
 	// One that is behind has no tests to attend to, and would be handed its whole backlog meanwhile.
-	return old.Open(start, func() bool { return !q.plain && q.current && clock.Mono()-q.stepping > longestStep })
+	return q.openLocator(start, func() bool { return !q.plain && q.current && clock.Mono()-q.stepping > longestStep })
 }
 
 func (q *session) follow(s *Scope) {
 	q.scope = s
-	q.apply(locate.Input{Roster: new(s.Plan.Roster())})
-	if needs := s.Plan.MappedNeeds(); needs != nil && !q.plain {
-		q.apply(locate.Input{Needs: needs})
-	}
+	q.apply(seam.Input{Roster: new(s.Plan.Roster())})
 }
 
-func (q *session) apply(in locate.Input) {
+func (q *session) apply(in seam.Input) {
 	if q.sabotage != nil {
 		q.sabotage(in, q.plain)
 	}
@@ -260,7 +250,7 @@ func (q *session) feed() error {
 		q.current = false
 		return nil
 	}
-	budget, room := max(feedBudget, min(feedPerStep*q.stepped, q.scope.Interval)), locate.MostUnweighed
+	budget, room := max(feedBudget, min(feedPerStep*q.stepped, q.scope.Interval)), seam.MostUnweighed
 	for more, began := true, clock.Mono(); more && room > 0 && clock.Mono()-began < budget; q.current = !more {
 		page, err := term.View(q.Term, func(tx *kv.Tx) (page []api.SavedReport, err error) {
 			page, more, err = store.Reports(tx, store.ReportQuery{After: q.seq, Limit: feedPage, Bytes: records.ReportBytes})
@@ -271,17 +261,18 @@ func (q *session) feed() error {
 		}
 		for i := range page {
 			q.seq, q.saved, q.reading = page[i].Seq, page[i].Saved, true
+			page[i].Hits = slices.DeleteFunc(page[i].Hits, q.scope.unrated)
 			if q.plain && q.seq <= q.located { // flips may still be waiting for a finding, but it would take all background loss for a fault
 				page[i].Hits = slices.DeleteFunc(page[i].Hits, func(h api.Hit) bool { return h.Kind != api.Corruption })
 			}
-			if q.seq+locate.ReplayReports < q.located && len(page[i].Hits) == 0 {
+			if q.seq+seam.ReplayReports < q.located && len(page[i].Hits) == 0 {
 				page[i].Surveys = nil // it reads so far back only for the harm, and these would take most of the time
 			}
 			if !q.refused[q.seq] {
 				page[i].Agent = q.reporter(&page[i])
-				q.apply(locate.Input{Report: &page[i]})
+				q.apply(seam.Input{Report: &page[i]})
 			}
-			q.reading, room = false, room-locate.Size(page[i].Hits...)
+			q.reading, room = false, room-seam.Size(page[i].Hits...)
 		}
 		if !more {
 			q.located = min(q.located, q.seq) // retention may have taken the rest
@@ -301,13 +292,13 @@ func (q *session) hear(heard []Heard) {
 		}
 		h.Agent = q.ownName(h)
 		q.meet(h)
-		q.apply(locate.Input{Heartbeat: &locate.Heard{Agent: h.Agent, Heartbeat: h.Heartbeat, At: h.At, Behind: !q.current}})
+		q.apply(seam.Input{Heartbeat: &seam.Heard{Agent: h.Agent, Heartbeat: h.Heartbeat, At: h.At, Behind: !q.current}})
 	}
 }
 
 // step commits the findings that have changed. With mark, it saves its progress even if there are none.
 func (q *session) step(mark bool) error {
-	now := locate.Moment{Now: q.Timeline.Now(), Wall: q.Wall(), Behind: !q.current, NoHarm: q.Format() < harmFormat}
+	now := seam.Moment{Now: q.Timeline.Now(), Wall: q.Wall(), Behind: !q.current}
 	if !q.unfinished {
 		q.stepped = 0
 	}
@@ -317,7 +308,6 @@ func (q *session) step(mark bool) error {
 	q.unfinished, q.full = ready.Unfinished, ready.Full
 	defer q.advance(ready.Decided) // once its findings are saved
 	q.post(ready.Orders)
-	q.steer(ready.Steering)
 	findings := ready.Findings
 	q.places.Identify(findings)
 	if q.unfinished { // what it was given meanwhile is not yet progress

@@ -14,7 +14,7 @@ import (
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/collector/watch"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
 )
@@ -33,7 +33,7 @@ type rig struct {
 	sent  uint64
 }
 
-func start(t *testing.T, csv string, sabotage func(locate.Input, bool)) *rig {
+func start(t *testing.T, csv string, sabotage func(seam.Input, bool)) *rig {
 	_, now := termtest.Start(t)
 	r := &rig{T: t, Analysis: &Analysis{Term: now, sabotage: sabotage}}
 	r.run(csv)
@@ -83,20 +83,20 @@ func (r *rig) findings(q store.FindingQuery) []api.Finding {
 }
 
 func TestALocatorThatPanicsLosesNoEvidence(t *testing.T) {
-	poisoned := func(in locate.Input) bool { return in.Report != nil && in.Report.ID.N == 2 }
+	poisoned := func(in seam.Input) bool { return in.Report != nil && in.Report.ID.N == 2 }
 	var once atomic.Bool
 	for name, test := range map[string]struct {
-		fails func(in locate.Input, plain bool) bool
+		fails func(in seam.Input, plain bool) bool
 		flips []int
 		says  string
 	}{
-		"once":              {func(in locate.Input, _ bool) bool { return poisoned(in) && !once.Swap(true) }, []int{1, 2, 3}, "weighed again"},
-		"with the topology": {func(in locate.Input, plain bool) bool { return poisoned(in) && !plain }, []int{1, 2, 3}, "name no port"},
-		"whatever it tries": {func(in locate.Input, _ bool) bool { return poisoned(in) }, []int{1, 3}, "cannot take in report 2"},
+		"once":              {func(in seam.Input, _ bool) bool { return poisoned(in) && !once.Swap(true) }, []int{1, 2, 3}, "weighed again"},
+		"with the topology": {func(in seam.Input, plain bool) bool { return poisoned(in) && !plain }, []int{1, 2, 3}, "name no port"},
+		"whatever it tries": {func(in seam.Input, _ bool) bool { return poisoned(in) }, []int{1, 3}, "cannot take in report 2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := start(t, oneRack, func(in locate.Input, plain bool) {
+			r := start(t, oneRack, func(in seam.Input, plain bool) {
 				if test.fails(in, plain) {
 					panic("a bug")
 				}
@@ -147,7 +147,7 @@ func TestALocatorThatIsStuckShows(t *testing.T) {
 	free := make(chan struct{})
 	release := sync.OnceFunc(func() { close(free) })
 	defer release()
-	r := start(t, oneRack, func(in locate.Input, _ bool) {
+	r := start(t, oneRack, func(in seam.Input, _ bool) {
 		if in.Report != nil {
 			<-free
 		}

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
@@ -65,7 +65,7 @@ func (p *Places) hasLeft(l api.Link) bool {
 
 // CablingAfter returns the encoded cabling as a load leaves it. It must be saved with the load. from may be nil.
 func CablingAfter(saved []byte, from, to *topology.Topology, now api.Instant) []byte {
-	cabling := locate.DecodeCabling(saved)
+	cabling := seam.DecodeCabling(saved)
 	if from != nil {
 		cabling = cabling.Renamed(from, to)
 	}

@@ -8,22 +8,22 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/term/termtest"
-	"dropsight/internal/locate"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/seam"
 )
 
 // undeciding is a locator that takes every input at once, and decides nothing while it is busy.
 type undeciding struct {
-	locate.Locator
+	seam.Locator
 	busy *atomic.Bool
 }
 
-func (u undeciding) Step(m locate.Moment) locate.Ready {
+func (u undeciding) Step(m seam.Moment) seam.Ready {
 	if !u.busy.Load() {
 		return u.Locator.Step(m)
 	}
 	time.Sleep(10 * time.Millisecond)
-	return locate.Ready{Unfinished: true}
+	return seam.Ready{Unfinished: true}
 }
 
 func TestALocatorThatReadsAllAndDecidesNothingShows(t *testing.T) {
@@ -31,7 +31,7 @@ func TestALocatorThatReadsAllAndDecidesNothingShows(t *testing.T) {
 	var busy atomic.Bool
 	_, now := termtest.Start(t)
 	r := &rig{T: t, Analysis: &Analysis{Term: now}}
-	r.wrap = func(l locate.Locator) locate.Locator { return undeciding{l, &busy} }
+	r.wrap = func(l seam.Locator) seam.Locator { return undeciding{l, &busy} }
 	r.run(oneRack)
 	termtest.Eventually(t, "the first overview", func() bool { return r.Latest().Topology != nil })
 	busy.Store(true)

@@ -4,7 +4,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 )
 
 // runNote starts the name of the note that holds a host's latest run.
@@ -61,7 +61,7 @@ func (q *session) meet(h Heard) {
 		q.runs.unsaved = append(q.runs.unsaved, h.Agent)
 	}
 	if !before.met && before.id != 0 {
-		q.apply(locate.Input{Meet: &locate.Meeting{Agent: h.Agent, Run: id, Restarted: restarted, At: h.At}})
+		q.apply(seam.Input{Meet: &seam.Meeting{Agent: h.Agent, Run: id, Restarted: restarted, At: h.At}})
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 )
 
 // taskKeeps is how long a task waits for its agent. The other hosts of its round have finished by then.
@@ -19,7 +19,7 @@ type task struct {
 }
 
 // post leaves tasks for their agents' next heartbeats, and asks for those.
-func (a *Analysis) post(orders []locate.Order) {
+func (a *Analysis) post(orders []seam.Order) {
 	if len(orders) == 0 {
 		return
 	}

@@ -34,40 +34,26 @@ func (m *Manager) withholdIfDeposed(ctx context.Context, batch []*Beat) {
 // RevocationsTag identifies the revocations, renamings and takeovers that this node knows.
 // A later ReportCheck goes by these, or by newer ones.
 func (n *Node) RevocationsTag() (string, error) {
-	tags, err := n.directoryTags()
-	if n.Peers.Node.Format() < store.Format7 {
-		return tags.revoked, err
-	}
-	return tags.whole, err
-}
-
-func (n *Node) directoryTags() (directoryTags, error) {
 	if _, err := n.directory(); err != nil {
-		return directoryTags{}, err
+		return "", err
 	}
 	n.directories.mu.Lock()
 	defer n.directories.mu.Unlock()
-	return n.directories.tags, nil
+	return n.directories.tag, nil
 }
 
-// directoryTags are digests of the revocations, and of those with the renamings and takeovers.
-// Releases up to 0.5.0 know only the first.
-type directoryTags struct{ revoked, whole string }
-
-func tagsOf(revoked, renamings []byte) directoryTags {
-	return directoryTags{digest(revoked), digest(revoked) + "." + digest(renamings)}
-}
+func tagOf(revoked, renamings []byte) string { return digest(revoked) + "." + digest(renamings) }
 
 // revocations are a leader's, as of the end of its log.
 type revocations struct {
-	sync.RWMutex               // held from a batch's check until its commit, and exclusively while they change
-	tags         directoryTags // empty if it could not be read
+	sync.RWMutex        // held from a batch's check until its commit, and exclusively while they change
+	tag          string // empty if it could not be read
 }
 
 // noteRevocations reads them from the store. That holds all that earlier leaders committed.
 func (m *Manager) noteRevocations() {
 	m.Refresh()
-	m.revocations.tags, _ = m.directoryTags()
+	m.revocations.tag, _ = m.RevocationsTag()
 	m.Refresh() // a first topology may be about to be saved
 }
 
@@ -77,6 +63,7 @@ func (m *Manager) saveNotes(notes map[string][]byte) error {
 		m.revocations.Lock()
 		defer m.revocations.Unlock()
 		defer m.noteRevocations()
+		defer m.deposits.forget()
 	}
 	return m.Change(store.Change{Notes: notes})
 }
@@ -86,8 +73,7 @@ func (m *Manager) saveNotes(notes map[string][]byte) error {
 func (m *Manager) SaveReports(packed store.Packed, tags []string) error {
 	m.revocations.RLock()
 	defer m.revocations.RUnlock()
-	current := m.revocations.tags
-	if slices.ContainsFunc(tags, func(tag string) bool { return tag != current.whole && tag != current.revoked }) {
+	if slices.ContainsFunc(tags, func(tag string) bool { return tag != m.revocations.tag }) {
 		return httpapi.Refuse(http.StatusPreconditionFailed, "it has yet to learn what was revoked, renamed or taken over")
 	}
 	_, err := m.Commit(packed.Command(m.Timeline.Now()))

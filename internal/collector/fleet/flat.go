@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -12,12 +13,13 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
-	"dropsight/internal/locate"
+	"dropsight/internal/discover"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
 // flatSwitch stands for the whole unknown network in a fleet without a topology.
-const flatSwitch = locate.FlatSwitch
+const flatSwitch = seam.FlatSwitch
 
 // maxFlatHosts bounds a fleet without a topology.
 const maxFlatHosts = 50_000
@@ -60,15 +62,30 @@ func (m *Manager) enrol(source netip.Addr, hb *api.Heartbeat) (*orders, error) {
 	}
 	m.newcomers.add(address, hb.Hostname)
 	err := m.amend(func(s *settings) {
-		if joining := m.newcomers.take(); len(joining) > 0 && (s.topology == nil || s.Flat) {
-			if t, err := flatTopology(s.topology, joining); err != nil {
+		if joining := m.newcomers.take(); len(joining) > 0 && s.enrols() {
+			if err := s.addHosts(joining); err != nil {
 				m.Log.Error("cannot add agents to the fleet", "error", err)
-			} else {
-				s.setTopology(t, true)
 			}
 		}
 	})
 	return m.orders.Load(), err
+}
+
+// addHosts adds them to a flat fleet, or else leaves them for discovery to place.
+func (s *settings) addHosts(hostnames map[netip.Addr]string) error {
+	if !s.discovered {
+		t, err := flatTopology(s.topology, hostnames)
+		if err == nil {
+			s.setTopology(t, true)
+		}
+		return err
+	}
+	t, err := discover.WithNewcomers(s.topology, nameHosts(s.topology, hostnames))
+	if err == nil {
+		s.setTopology(t.After(s.topology), false)
+		s.discovered = true
+	}
+	return err
 }
 
 // chooseAddress prefers the address by which the agent reaches the collector.
@@ -86,13 +103,10 @@ func chooseAddress(addresses []netip.Addr, source netip.Addr, within netip.Prefi
 }
 
 // flatTopology cables the hosts of old, which may be nil, and some more to flatSwitch.
-// A host goes by its hostname if that is plain and free, and otherwise by its address.
 func flatTopology(old *topology.Topology, hostnames map[netip.Addr]string) (*topology.Topology, error) {
 	var rows []topology.Row
-	names, addresses := map[string]bool{flatSwitch: true}, map[netip.Addr]bool{}
 	add := func(name string, address netip.Addr) {
 		port := "p" + strconv.Itoa(len(rows)/2)
-		names[strings.ToLower(name)], addresses[address] = true, true
 		rows = append(rows,
 			topology.Row{Device: name, Role: topology.RoleHost, Port: "nic", Address: address.String(), PeerDevice: flatSwitch, PeerPort: port},
 			topology.Row{Device: flatSwitch, Role: topology.RoleSwitch, Port: port})
@@ -100,15 +114,26 @@ func flatTopology(old *topology.Topology, hostnames map[netip.Addr]string) (*top
 	for _, host := range hostsOf(old) {
 		add(old.Devices[host].Name, old.Devices[host].Addrs[0])
 	}
+	for _, h := range nameHosts(old, hostnames) {
+		add(h.Name, h.Addr)
+	}
+	return topology.New(rows)
+}
+
+// nameHosts names those whose addresses old lacks. old may be nil.
+// A host goes by its hostname if that is plain and free, and otherwise by its address.
+func nameHosts(old *topology.Topology, hostnames map[netip.Addr]string) (hosts []discover.Newcomer) {
+	old = cmp.Or(old, &topology.Topology{})
+	taken := map[string]bool{flatSwitch: true, discover.Unplaced: true}
 	plain := regexp.MustCompile(`^[A-Za-z][A-Za-z0-9._-]{0,62}$`)
 	for _, address := range slices.SortedFunc(maps.Keys(hostnames), netip.Addr.Compare) {
 		name := hostnames[address]
-		if !plain.MatchString(name) || names[strings.ToLower(name)] {
+		if _, used := old.Named(name); used || !plain.MatchString(name) || taken[strings.ToLower(name)] {
 			name = address.String()
 		}
-		if !addresses[address] {
-			add(name, address)
+		if old.Owners(address) == nil {
+			hosts, taken[strings.ToLower(name)] = append(hosts, discover.Newcomer{Name: name, Addr: address}), true
 		}
 	}
-	return topology.New(rows)
+	return hosts
 }

@@ -99,6 +99,9 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 	hb := g.hb
 	reply := api.HeartbeatReply{Now: g.now, Name: g.nameOf(g.host), Interval: g.interval}
 	a.Host = g.topology.StableDevice(g.host)
+	if err := m.exchangeDeposits(a.Host, hb.Deposit, &reply); err != nil {
+		return Answer{}, err
+	}
 	current := false
 	if g.plan != nil && !hb.Goodbye {
 		current = m.giveOrders(g, &reply, &a)
@@ -110,19 +113,22 @@ func (m *Manager) greet(g *greeting) (a Answer, err error) {
 	reply.Challenges = m.registry.challenges.Take(g.topology.StableDevice(g.host))
 	identity.Confine(hb, g.topology, g.host)
 	reply.Tasks = append(m.registry.tasks.Exchange(reply.Name, hb.Results), m.analysis.Tasks(reply.Name)...)
-	reply.Steering = m.analysis.Steering(reply.Name)
+	reply.Settled = m.analysis.Settled(hb.Settled)
 	if m.registry.note(reply.Name, hb, current, g.own, clock.Mono()) {
 		if len(hb.RoundTrips) > 0 && g.plan != nil && hb.Roster == g.plan.Roster().Version {
 			m.registry.roundTrips(g.orders).Add(g.host, hb.RoundTrips, clock.Mono())
 		}
 		m.registry.surveys.Add(hb.Surveys)
-		m.registry.surveys.AddMapped(hb.Mapped)
+		m.observed.AddSurveys(hb.Surveys, reply.Now)
+		m.observed.AddNeighbours(g.topology.Devices[g.host].Addrs, hb.Neighbours, reply.Now)
 		m.vouched.Hear(&g.topology.Devices[g.host], hb.Tallies)
 		hb.Spooled = max(hb.Spooled-hb.SetAside, 0) // the locator waits for these
 		m.analysis.Hear(analysis.Heard{Agent: reply.Name, Topology: g.topology, Heartbeat: hb, At: reply.Now}, g.size)
 	}
-	if a.Reply, err = api.Marshal(&reply); reply.Assignment != nil || reply.Amendment != nil || a.RosterCBOR != nil {
-		a.hasOrders = true
+	a.Reply, err = api.Marshal(&reply)
+	a.hasOrders = reply.Assignment != nil || reply.AssignmentChange != nil || reply.Amendment != nil ||
+		a.RosterCBOR != nil || reply.RosterChange != nil
+	if a.hasOrders {
 		// Every assignment comes from here, but a roster from the agent's own node.
 		m.orderBudget.ReserveN(time.Now(), len(a.Reply)+len(a.RosterCBOR)/len(m.Peers.Node.Members()))
 	}
@@ -154,13 +160,27 @@ func (m *Manager) giveOrders(g *greeting, reply *api.HeartbeatReply, a *Answer) 
 	case held == wanted:
 	case amendable && held != holding{} && amended != held && (!idle && !outdated || !whole):
 		reply.Amendment = &api.Amendment{Of: g.hb.Assignment, Version: amended.String(), Paused: amended.paused, Gone: gone, Back: back}
+	case whole && g.hb.TakesChanges:
+		reply.AssignmentChange = g.assignment(g.host, amendable).Change(g.absentSince(held))
 	case whole:
 		reply.Assignment = g.assignment(g.host, amendable)
 	}
-	if whole && outdated {
-		a.Roster, a.RosterCBOR = g.plan.Roster().Version, g.roster
+	if whole && outdated && g.hb.TakesChanges {
+		reply.RosterChange = g.roster.since(g.hb.Roster)
+	}
+	if whole && outdated && reply.RosterChange == nil {
+		a.Roster, a.RosterCBOR = g.plan.Roster().Version, g.roster.whole
 	}
 	return held == wanted
+}
+
+// absentSince returns how the absent addresses differ from those that the agent holds, if that is known and shorter than their list.
+func (g *greeting) absentSince(held holding) *api.Amendment {
+	gone, back, known := g.skips.since(held.skips)
+	if !known || g.hb.Version == "" || len(gone)+len(back) >= len(g.skips.addresses) {
+		return nil
+	}
+	return &api.Amendment{Of: g.hb.Assignment, Gone: gone, Back: back}
 }
 
 // identify finds an agent's host by its addresses if it gives them, and otherwise by the name that it was told.

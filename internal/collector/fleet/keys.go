@@ -27,8 +27,7 @@ type keyring struct {
 	Forced bool           `json:"forced,omitempty"` // silent agents are not waited for
 	Again  bool           `json:"again,omitempty"`  // another rotation follows this one
 
-	Exposed string         `json:"exposed,omitempty"` // the exposedNote that the last rotation answers
-	Without []api.StableID `json:"without,omitempty"` // the hosts that were shut out then, in order
+	Exposed string `json:"exposed,omitempty"` // the exposedNote that the last rotation answers
 }
 
 func newKeyring() keyring { return keyring{Keys: []api.ProbeKey{newKey()}, Phase: api.KeySteady} }
@@ -59,7 +58,6 @@ func (k keyring) next() keyring {
 	case api.KeySigning:
 		steady := keyring{Keys: k.Keys[:1], Phase: api.KeySteady, Exposed: k.Exposed}
 		if k.Again {
-			steady.Without = k.Without
 			return steady.rotate(k.Forced)
 		}
 		return steady
@@ -67,41 +65,42 @@ func (k keyring) next() keyring {
 	return k
 }
 
-// replaceExposed starts a rotation if a revocation has come since the last. That does not wait for revoked hosts.
-func (m *Manager) replaceExposed(k keyring, o *orders) keyring {
+// replaceExposed starts a rotation if a revocation has come since the last.
+func (m *Manager) replaceExposed(k keyring) keyring {
 	notes := m.newNoteReader()
 	exposed := string(notes.note(exposedNote))
-	if exposed == k.Exposed {
+	if exposed == k.Exposed || notes.err != nil {
 		return k
 	}
 	m.Refresh() // so that the revoked get no orders from here on
-	d, err := m.directoryOf(o, notes)
-	if err != nil {
-		return k
-	}
 	next := k.rotate(false)
-	next.Exposed, next.Without = exposed, d.ShutOut()
-	if notes.err != nil {
-		return k
-	}
+	next.Exposed = exposed
 	return next
 }
 
-// laggards returns the hosts that the rotation waits for.
-func (r *registry) laggards(o *orders, now time.Duration) (names []string) {
+// laggards returns the hosts that the rotation waits for. It goes by the revocations that are in force now.
+func (m *Manager) laggards(o *orders, now time.Duration) (names []string) {
 	if o.Keys.Phase == api.KeySteady || o.plan == nil {
 		return nil
 	}
-	r.each(o, func(name string, a *agent) {
-		state := r.state(o, name, now)
-		reached := a != nil && a.holds.keys == o.keyTag && (o.Keys.Phase == api.KeyAccepting || now-a.keysSince > keyLinger)
-		_, shutOut := slices.BinarySearch(o.Keys.Without, o.topology.StableNamed(name))
-		excused := state == "never-seen" || state == "stopped" || state == "silent" && (o.Keys.Forced || shutOut)
+	silent := map[string]bool{}
+	m.registry.each(o, func(name string, a *agent) {
+		state := m.registry.state(o, name, now)
+		hasKeys := a != nil && a.holds.keys == o.keyTag
+		reached := hasKeys && (o.Keys.Phase == api.KeyAccepting || now-a.keysSince > keyLinger)
+		excused := state == "never-seen" || state == "stopped" || state == "silent" && o.Keys.Forced
 		if !reached && !excused {
-			names = append(names, name)
+			names, silent[name] = append(names, name), state == "silent"
 		}
 	})
-	return names
+	notes := m.newNoteReader()
+	d, err := m.directoryOf(o, notes)
+	if err != nil {
+		return names
+	}
+	return slices.DeleteFunc(names, func(name string) bool {
+		return silent[name] && d.ShutsOut(o.topology.StableNamed(name)) && notes.err == nil
+	})
 }
 
 // KeyStatus says how far a rotation of the probe key has got.
@@ -110,7 +109,7 @@ func (m *Manager) KeyStatus(ctx context.Context) (api.KeyStatus, error) {
 	if err != nil {
 		return api.KeyStatus{}, err
 	}
-	return api.KeyStatus{Phase: o.Keys.Phase, Waiting: m.registry.laggards(o, clock.Mono())}, nil
+	return api.KeyStatus{Phase: o.Keys.Phase, Waiting: m.laggards(o, clock.Mono())}, nil
 }
 
 // ServeRotateKey starts a rotation of the probe key.

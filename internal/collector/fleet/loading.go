@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"strings"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
-	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/turns"
 	"dropsight/internal/plan"
 	"dropsight/internal/topology"
@@ -20,30 +18,32 @@ import (
 
 // replaceTopology puts an operator's topology in use. Its devices and cables keep their ids, whatever it calls them.
 func (m *Manager) replaceTopology(s *settings, t *topology.Topology) error {
-	old := s.topology
-	if old == nil || Digest(t) == s.Topology {
+	if s.topology == nil || Digest(t) == s.Topology {
 		s.setTopology(t, false)
 		return nil
 	}
+	if !s.Flat {
+		if err := m.checkDoubts(s, t); err != nil {
+			return err
+		}
+	}
+	m.succeed(s, t)
+	return nil
+}
+
+// succeed has a topology take over from the one in use.
+func (m *Manager) succeed(s *settings, t *topology.Topology) {
+	old := s.topology
 	if s.Flat {
 		t, s.Pauses = t.AfterHostsOf(old), s.Pauses.ForFleet(old.StableNamed(flatSwitch))
-	} else if err := m.checkDoubts(s, t); err != nil {
-		return err
 	} else {
 		t = t.After(old)
 	}
 	t = t.Dated(old, m.Timeline.Now(), m.Wall())
-	for was, is := range topology.Renamed(old, t) {
-		if m.Format() < store.Format6 && !strings.EqualFold(was, is) { // an older member goes by names
-			return httpapi.Refuse(http.StatusConflict,
-				"this renames %s to %s: upgrade every collector first, and remove any that is gone", was, is)
-		}
-	}
 	s.setTopology(t, false)
 	s.load = &identity.Load{From: old, To: t}
 	s.Pauses, s.Settled = s.Pauses.Relabel(t), s.Settled.Relabel(t)
 	s.followPresence(s.load)
-	return nil
 }
 
 // noteLoad adds the notes that a load changes, other than the settings and the topology. It needs m.amending.
@@ -116,7 +116,7 @@ func (m *Manager) readTopology(w http.ResponseWriter, r *http.Request) (*topolog
 		err = t.CheckSize()
 	}
 	if err == nil && !o.enrols() && !topology.MarkedWhole(body) {
-		err = checkWhole(o.topology, t, body)
+		err = checkWhole(o.file(), t, body)
 	}
 	if err != nil {
 		return nil, httpapi.BadRequest("%v", err)
@@ -133,15 +133,14 @@ func (m *Manager) ServeDryRun(w http.ResponseWriter, r *http.Request) error {
 	turns.Pass(r.Context())
 	current := m.orders.Load()
 	s := current.settings
-	if err := m.replaceTopology(&s, t); err != nil {
+	if err := m.loadFile(&s, t); err != nil {
 		return err
 	}
-	s.Mapping = m.mayMap(&s)
 	if _, err := newOrders(s, current); err != nil {
 		return httpapi.BadRequest("%v", err)
 	}
 	hosts := len(hostsOf(t))
-	loaded := api.TopologyLoaded{Hosts: hosts, Switches: len(t.Devices) - hosts, Changed: s.Topology != current.Topology}
+	loaded := api.TopologyLoaded{Hosts: hosts, Switches: len(t.Devices) - hosts, Changed: s.fileDigest() != current.fileDigest()}
 	if s.load != nil {
 		m.Refresh()
 		d, err := m.directory()
@@ -165,9 +164,9 @@ func (m *Manager) ServeLoadTopology(w http.ResponseWriter, r *http.Request) erro
 	var renames bool
 	var refusal error
 	err = m.amend(func(s *settings) {
-		before := s.Topology
-		refusal = m.replaceTopology(s, t)
-		loaded.Changed, renames = s.Topology != before, s.load != nil && len(movedHosts(s.load)) > 0
+		before := s.fileDigest()
+		refusal = m.loadFile(s, t)
+		loaded.Changed, renames = s.fileDigest() != before, s.load != nil && len(movedHosts(s.load)) > 0
 	})
 	if err := cmp.Or(refusal, err); err != nil {
 		return err
@@ -215,7 +214,7 @@ func checkWhole(inUse, next *topology.Topology, file []byte) error {
 	return err
 }
 
-// ServeTopology gives the topology in use.
+// ServeTopology gives the topology as it was loaded.
 func (m *Manager) ServeTopology(w http.ResponseWriter, r *http.Request) error {
 	o, err := m.confirmedOrders(r.Context())
 	if err != nil {
@@ -224,6 +223,6 @@ func (m *Manager) ServeTopology(w http.ResponseWriter, r *http.Request) error {
 	if o.topology == nil {
 		return httpapi.Refuse(http.StatusNotFound, "there is no topology, and no agent has checked in")
 	}
-	httpapi.WriteBody(w, http.StatusOK, "text/csv; charset=utf-8", o.topology.CSV())
+	httpapi.WriteBody(w, http.StatusOK, "text/csv; charset=utf-8", o.file().CSV())
 	return nil
 }

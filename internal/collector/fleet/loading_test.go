@@ -10,11 +10,8 @@ import (
 	"testing"
 
 	"dropsight/internal/api"
-	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/pauses"
-	"dropsight/internal/collector/peer"
-	"dropsight/internal/collector/term/termtest"
 )
 
 func TestAPutOfACutFileIsRefusedAndRealRemovalsAreNot(t *testing.T) {
@@ -43,18 +40,6 @@ func TestAPutOfACutFileIsRefusedAndRealRemovalsAreNot(t *testing.T) {
 func (m *Manager) put(t *testing.T, csv string) error {
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPut, api.PathTopology, strings.NewReader(csv))
 	return m.ServeLoadTopology(httptest.NewRecorder(), request)
-}
-
-func TestARenamingWaitsForTheLastCollectorsUpgrade(t *testing.T) {
-	t.Parallel()
-	node, now := termtest.StartIn(t, 5)
-	m := manage(t, &Node{Peers: peer.Client{Node: node, Address: termtest.Address, Log: now.Log}}, now)
-	m.load(t, twoHosts)
-	m.load(t, threeHosts)
-	err := m.put(t, strings.ReplaceAll(threeHosts, "a,host", "z,host"))
-	if httpapi.StatusOf(err) != http.StatusConflict {
-		t.Errorf("the renaming: %v", err)
-	}
 }
 
 func TestWhatAnOlderReleaseSavedByNameFollowsARenaming(t *testing.T) {

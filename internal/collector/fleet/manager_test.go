@@ -12,7 +12,7 @@ import (
 	"dropsight/internal/collector/peer"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/term/termtest"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
@@ -77,7 +77,7 @@ func TestTheFabricShowsMeasuredRatesAndUnwatchedLinks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	found := analysis.Overview{Coverage: locate.Coverage{Rates: []float64{0, 500, 500, 500}}}
+	found := analysis.Overview{Coverage: seam.Coverage{Rates: []float64{0, 500, 500, 500}}}
 	rate, unwatched := measure(o, &found, 1)
 	if count, notices := noteUnwatched(o, &found, nil); count != 1 || len(notices) != 1 || rate != 500 || unwatched {
 		t.Errorf("%d are unwatched: %q; another has the rate %g", count, notices, rate)

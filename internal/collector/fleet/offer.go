@@ -73,10 +73,19 @@ func (n *Node) SavedTopology() (*topology.Topology, error) {
 	return d.Topology, nil
 }
 
+// TopologyInUse is SavedTopology, but for one that was found or made up too.
+func (n *Node) TopologyInUse() (*topology.Topology, error) {
+	d, err := n.directory()
+	if err != nil {
+		return nil, err
+	}
+	return d.Topology, nil
+}
+
 // HasTopology reports whether a store holds one that an operator gave the group.
 func HasTopology(tx *kv.Tx) (bool, error) {
 	s, err := readSettings(tx)
-	return s.topology != nil && !s.Flat, err
+	return !s.enrols(), err
 }
 
 func anyTopology() *topology.Topology {
@@ -115,7 +124,7 @@ func (m *Manager) takeOffer(s *settings, o *Offer) error {
 	if (orphaned || !before.sameOptions(now)) && 2*agreeing > len(members) {
 		s.Options = o.Options
 	}
-	if o.parsed != nil && (s.topology == nil || s.Flat) {
+	if o.parsed != nil && s.enrols() {
 		return m.replaceTopology(s, o.parsed)
 	}
 	return nil
@@ -126,7 +135,7 @@ func (s *settings) disagreements(members []string) (notices []string) {
 	inUse := s.Options.record()
 	for _, node := range members {
 		o, ok := s.Offers[node]
-		if ok && o.Topology != "" && o.Topology != s.Topology {
+		if ok && o.Topology != "" && o.Topology != s.fileDigest() {
 			notices = append(notices, fmt.Sprintf("the --topology file of %s is not the topology in use: "+
 				"run `dropsight topology load FILE` to use it, or `dropsight topology show > FILE` to replace it", node))
 		}

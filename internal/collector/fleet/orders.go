@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"dropsight/internal/api"
@@ -25,14 +26,14 @@ type orders struct {
 	hosts    []topology.DeviceID
 	interval time.Duration
 
-	inputs plan.Options
-	plan   *plan.Plan // nil while there is nobody to probe
-	roster []byte     // as CBOR
-	paused map[topology.DeviceID]bool
-	skips  skipList
-	silent silentList
-	unable unableList
-	keyTag string
+	inputs   plan.Options
+	plan     *plan.Plan // nil while there is nobody to probe
+	roster   rosters
+	versions []atomic.Pointer[string] // by device: the plan's, once it has been asked for
+	paused   map[topology.DeviceID]bool
+	skips    skipList
+	silent   silentList
+	keyTag   string
 
 	idle     []topology.DeviceID // the hosts that the plan does without because they were paused
 	outdated bool                // the pauses have changed since, and call for another plan
@@ -45,11 +46,12 @@ func newOrders(s settings, previous *orders) (o *orders, err error) {
 		return o, nil
 	}
 	if previous.plan != nil && s.topology == previous.topology && reflect.DeepEqual(o.inputs, previous.inputs) {
-		o.plan, o.roster = previous.plan, previous.roster
+		o.plan, o.roster, o.versions = previous.plan, previous.roster, previous.versions
 		return o, nil
 	}
 	if o.plan, err = plan.New(s.topology, o.inputs); err == nil {
-		o.roster, err = api.Marshal(o.plan.Roster())
+		o.versions = make([]atomic.Pointer[string], len(s.topology.Devices))
+		o.roster, err = previous.roster.follow(o.plan.Roster())
 	}
 	return o, err
 }
@@ -65,6 +67,7 @@ func ordersUnder(planned *orders, s settings, previous *orders) *orders {
 	o := draftOrders(s, paused, previous)
 	o.outdated = planned.plan != nil && (len(paused) > asked || !reflect.DeepEqual(o.inputs, planned.inputs))
 	o.inputs, o.plan, o.roster, o.idle = planned.inputs, planned.plan, planned.roster, planned.idle
+	o.versions = planned.versions
 	return o
 }
 
@@ -75,8 +78,7 @@ func draftOrders(s settings, paused map[topology.DeviceID]bool, previous *orders
 	if !o.plannable() {
 		return o
 	}
-	o.inputs.Background, o.inputs.Unmapped, o.inputs.Mapped = s.Background, s.Flat, s.Mapping
-	o.listUnable()
+	o.inputs.Background, o.inputs.Unmapped = s.Background, s.Flat
 	// A fleet that is paused as a whole keeps its plan, so that it can resume at once.
 	unprobed, partly := map[topology.DeviceID]bool{}, len(o.paused) < len(o.hosts)
 	settled := s.Settled.Hosts(s.topology)
@@ -89,7 +91,7 @@ func draftOrders(s settings, paused map[topology.DeviceID]bool, previous *orders
 		if p == silent {
 			lost = append(lost, s.topology.Probed(host)...)
 		}
-		if p.absent() || paused && settled[host] {
+		if p.absent() || paused && settled[host] || s.unplaced(host) {
 			o.inputs.Absent = append(o.inputs.Absent, host)
 		}
 		if !p.absent() && paused && settled[host] {
@@ -116,7 +118,10 @@ func hostsOf(t *topology.Topology) (hosts []topology.DeviceID) {
 }
 
 // enrols reports whether the fleet is whoever checks in.
-func (o *orders) enrols() bool { return o.topology == nil || o.Flat }
+func (s *settings) enrols() bool { return s.unmapped() || s.discovered }
+
+// unmapped reports whether no switch is known.
+func (s *settings) unmapped() bool { return s.topology == nil || s.Flat }
 
 func (o *orders) nameOf(d topology.DeviceID) string { return o.topology.Devices[d].Name }
 
@@ -135,15 +140,24 @@ func (o *orders) version(host topology.DeviceID, knowsPauses bool) holding {
 	if o.paused[host] && !knowsPauses {
 		return holding{"none", "none", o.keyTag, true}
 	}
-	return holding{o.plan.Version(host) + o.silent.tag + o.unable.tag, o.skips.tag, o.keyTag, o.paused[host]}
+	return holding{o.planVersion(host) + o.silent.tag + o.resurveyTag(), o.skips.tag, o.keyTag, o.paused[host]}
+}
+
+// planVersion is needed for each heartbeat, and takes an eighth of its time to work out.
+func (o *orders) planVersion(host topology.DeviceID) string {
+	version := o.versions[host].Load()
+	if version == nil {
+		version = new(o.plan.Version(host))
+		o.versions[host].Store(version)
+	}
+	return *version
 }
 
 func (o *orders) assignment(host topology.DeviceID, knowsPauses bool) *api.Assignment {
 	a := o.plan.Assignment(host)
 	a.Version, a.Keys, a.Absent, a.Paused = o.version(host, knowsPauses).String(), o.Keys.Keys, o.skips.addresses, o.paused[host]
-	a.Silent = o.silent.addresses
+	a.Silent, a.Resurvey = o.silent.addresses, o.Resurvey
 	o.plan.StandBy(&a, host)
-	o.unable.addTo(&a)
 	if a.Paused && !knowsPauses {
 		a.Absent = nil
 		for i := range a.Sources {

@@ -119,11 +119,14 @@ func (m *Manager) Govern() {
 		}
 		return
 	}
+	m.discovery.awaited.Store(m.orders.Load().topology == nil)
 	close(m.planned)
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
+	helpers.Go(m.discoverCabling)
 	helpers.Go(m.saveClaims)
 	helpers.Go(m.testUndrained)
+	helpers.Go(m.keepCorrected)
 	background := peakHold{clock.Mono()}
 	for before := clock.Mono(); clock.Wait(m.Ctx, governPeriod, m.replan); before = clock.Mono() {
 		now := clock.Mono()
@@ -136,17 +139,16 @@ func (m *Manager) Govern() {
 				s.Hosts = hosts
 			}
 			s.Leaving = m.registry.leaving(o, s.Hosts)
-			m.followMapping(s, o)
 			if m.spreading.Load() == 0 {
 				s.Settled = s.Pauses
 			}
 			if found.Warm {
 				s.Background = background.follow(s.Background, found.Background, now)
 			}
-			if len(m.registry.laggards(o, now)) == 0 {
+			if len(m.laggards(o, now)) == 0 {
 				s.Keys = s.Keys.next()
 			}
-			s.Keys = m.replaceExposed(s.Keys, o)
+			s.Keys = m.replaceExposed(s.Keys)
 		})
 		if err != nil && m.Ctx.Err() == nil {
 			m.Log.Warn("keeping the present plan", "error", err)

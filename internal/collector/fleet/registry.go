@@ -45,7 +45,6 @@ type agent struct {
 	holds      holding
 	version    string
 	format     int
-	maps       bool
 	own        bool // it has credentials of its own
 	challenger bool // as in api.Heartbeat
 	mtu        int  // likewise
@@ -53,6 +52,7 @@ type agent struct {
 	counters   api.Counters
 	spooled    int
 	diskFull   bool
+	holdsBack  bool // as in api.Heartbeat
 	pace       *rate.Limiter
 }
 
@@ -81,8 +81,8 @@ func (r *registry) note(name string, hb *api.Heartbeat, current, own bool, now t
 	}
 	a.heard, a.run, a.goodbye, a.current = now, hb.Run, hb.Goodbye, current
 	a.counters, a.spooled, a.diskFull = hb.Counters, hb.Spooled, hb.DiskFull
-	a.mtu = int(hb.MTU)
-	a.format, a.maps, a.own, a.challenger = max(hb.Format, 1), hb.Maps, own, hb.Challenger
+	a.mtu, a.holdsBack = int(hb.MTU), hb.HoldsBack
+	a.format, a.own, a.challenger = max(hb.Format, 1), own, hb.Challenger
 	if a.version != hb.Version {
 		a.version = fmt.Sprintf("%.64s", hb.Version)
 	}

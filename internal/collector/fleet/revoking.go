@@ -10,7 +10,6 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
-	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/turns"
 )
 
@@ -88,6 +87,7 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 			lifted[id] = identity.ParseClaim(notes.ofHost(d, claimNote, id))
 		}
 	}
+	revision := m.nextRevision(notes)
 	if notes.err != nil {
 		return nil, notes.err
 	}
@@ -95,14 +95,12 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 	if err != nil {
 		return nil, err
 	}
-	changed := map[string][]byte{revokedNote: note}
+	changed := map[string][]byte{revokedNote: note, revisionNote: revision}
 	if !request.Lift {
 		changed[exposedNote] = []byte(digest(note))
 	}
 	for host, saved := range lifted {
-		if m.Format() >= store.Format6 { // before that, claims go by name
-			changed[hostNote(claimNote, host)], _ = api.Marshal(saved.ReleasedAt(m.Timeline.Now())) // it always encodes
-		}
+		changed[hostNote(claimNote, host)], _ = api.Marshal(saved.ReleasedAt(m.Timeline.Now())) // it always encodes
 	}
 	if err := m.saveNotes(changed); err != nil {
 		return nil, err

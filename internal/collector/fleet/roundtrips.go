@@ -38,6 +38,15 @@ func (m *Manager) RackLatency() api.Latency {
 	return m.registry.roundTrips(o).Latency(func(int) bool { return false }, m.registry.states(o), clock.Mono())
 }
 
+// RoundTripHistograms returns the round trips within racks, and those between them.
+func (m *Manager) RoundTripHistograms() (within, between latency.Histogram) {
+	o := m.orders.Load()
+	if o == nil || o.plan == nil {
+		return within, between
+	}
+	return m.registry.roundTrips(o).Histograms()
+}
+
 // ServeLatency gives the round trips between racks.
 func (m *Manager) ServeLatency(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.NewParams(r)

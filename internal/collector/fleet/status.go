@@ -11,7 +11,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/analysis"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
@@ -66,10 +66,10 @@ func (m *Manager) notices(o *orders) []string {
 		notices = append(notices, m.Notices()...)
 	}
 	notices = append(notices, m.registry.certificates.Warnings(o.topology, m.Wall())...)
-	if o.enrols() {
-		notices = append(notices, "there is no topology, so findings give five-tuples and hops but name no port")
-	}
-	if waiting := m.registry.laggards(o, clock.Mono()); len(waiting) > 0 {
+	notices = append(notices, m.registry.overloadNotices(o, clock.Mono())...)
+	notices = append(notices, seam.OutOfDate(o.differenceTexts())...)
+	notices = append(notices, m.discoveryNotices(o)...)
+	if waiting := m.laggards(o, clock.Mono()); len(waiting) > 0 {
 		some := strings.Join(waiting[:min(len(waiting), 5)], ", ")
 		notices = append(notices, fmt.Sprintf("the rotation of the probe key waits for %d agents, such as %s", len(waiting), some))
 	}
@@ -122,9 +122,9 @@ func measured(o *orders, found *analysis.Overview, link topology.LinkID) bool {
 	return len(found.Rates) == len(o.topology.Links) && !useOf(o, found, link).Awaited
 }
 
-func useOf(o *orders, found *analysis.Overview, link topology.LinkID) locate.Use {
+func useOf(o *orders, found *analysis.Overview, link topology.LinkID) seam.Use {
 	if len(found.Uses) != len(o.topology.Links) {
-		return locate.Use{}
+		return seam.Use{}
 	}
 	return found.Uses[link]
 }

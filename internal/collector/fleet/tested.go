@@ -32,18 +32,9 @@ func (m *Manager) record(o *orders, results []api.Verification, by string, findi
 		}
 		v := results[i]
 		failures.Note(o.topology, v)
-		if m.Format() < store.Format6 { // Older nodes would save the finding without it.
-			v.Traffic = nil
-		}
 		ids, err := m.joinedBy(o, v, findings)
 		if err != nil {
 			return err
-		}
-		if m.Format() < store.Format7 { // likewise
-			v.Directions = slices.Clone(v.Directions)
-			for way := range v.Directions {
-				v.Directions[way].LinkID = ""
-			}
 		}
 		for _, id := range ids {
 			change.Verified = append(change.Verified, store.Verified{Finding: id, Verification: v})

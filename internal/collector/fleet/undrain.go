@@ -101,7 +101,7 @@ func newDrainWatch() *drainWatch {
 // testUndrained tests each drained link when it carries probes again.
 func (m *Manager) testUndrained() {
 	for w := newDrainWatch(); clock.Sleep(m.Ctx, time.Second); {
-		if o := m.orders.Load(); m.followDrains(w) && o.plan != nil && !o.enrols() {
+		if o := m.orders.Load(); m.followDrains(w) && o.plan != nil && !o.unmapped() {
 			m.testReturned(w, o, new(m.analysed(o)))
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term/termtest"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
@@ -56,7 +56,7 @@ func TestADrainedLinkIsTestedOnceWhenItCarriesProbesAgain(t *testing.T) {
 
 	// Each watch starts with nothing but the store, as after a failover.
 	testsAfter := func(rate float64) (drained, mended []api.Verification) {
-		found := analysis.Overview{Coverage: locate.Coverage{Rates: make([]float64, len(o.topology.Links))}}
+		found := analysis.Overview{Coverage: seam.Coverage{Rates: make([]float64, len(o.topology.Links))}}
 		found.Rates[0] = rate
 		w := newDrainWatch()
 		m.followDrains(w)
@@ -97,14 +97,14 @@ func TestADrainedLinkIsTestedOnceWhenItCarriesProbesAgain(t *testing.T) {
 		revised.Ending = api.UnderTraffic
 	}
 	w.findings["revised"].due = math.MaxInt64 // after tests that found it still drained
-	m.testReturned(w, o, &analysis.Overview{Coverage: locate.Coverage{Rates: make([]float64, len(o.topology.Links))}})
-	m.testReturned(w, o, &analysis.Overview{Coverage: locate.Coverage{Rates: slices.Repeat([]float64{o.plan.Load(0)}, len(o.topology.Links))}})
+	m.testReturned(w, o, &analysis.Overview{Coverage: seam.Coverage{Rates: make([]float64, len(o.topology.Links))}})
+	m.testReturned(w, o, &analysis.Overview{Coverage: seam.Coverage{Rates: slices.Repeat([]float64{o.plan.Load(0)}, len(o.topology.Links))}})
 	if f, err := m.Finding(t.Context(), "revised"); err != nil || len(f.Verified) != 1 {
 		t.Errorf("once revised: %+v, %v", f, err)
 	}
 
 	// The link of the last is drained only after it has closed.
-	found := analysis.Overview{Coverage: locate.Coverage{Rates: make([]float64, len(o.topology.Links))}}
+	found := analysis.Overview{Coverage: seam.Coverage{Rates: make([]float64, len(o.topology.Links))}}
 	m.followDrains(w)
 	for range unwatchedLooks {
 		m.testReturned(w, o, &found)
@@ -132,7 +132,7 @@ func TestADrainIsTestedAfterAnEarlierTestAndAFailover(t *testing.T) {
 		w := newDrainWatch()
 		for range 2 * unwatchedLooks {
 			m.followDrains(w)
-			m.testReturned(w, o, &analysis.Overview{Coverage: locate.Coverage{Rates: slices.Repeat([]float64{rate}, len(o.topology.Links))}})
+			m.testReturned(w, o, &analysis.Overview{Coverage: seam.Coverage{Rates: slices.Repeat([]float64{rate}, len(o.topology.Links))}})
 		}
 	}
 	if f, err := m.Finding(t.Context(), "f"); err != nil || len(f.Verified) != 2 || f.Verified[1].By != "" {
@@ -154,10 +154,10 @@ func TestADrainedLegIsTestedWhenItReturns(t *testing.T) {
 		{ID: "drained later", Kind: api.Loss, State: api.Closed, Link: &link, LastSeen: seen},
 	}}))
 	w, links := newDrainWatch(), len(o.topology.Links)
-	testsAfter := func(use locate.Use) (tests [2]int) {
+	testsAfter := func(use seam.Use) (tests [2]int) {
 		for range 2 * unwatchedLooks {
 			m.followDrains(w)
-			m.testReturned(w, o, &analysis.Overview{Coverage: locate.Coverage{Rates: slices.Repeat([]float64{o.plan.Load(0)}, links), Uses: slices.Repeat([]locate.Use{use}, links)}})
+			m.testReturned(w, o, &analysis.Overview{Coverage: seam.Coverage{Rates: slices.Repeat([]float64{o.plan.Load(0)}, links), Uses: slices.Repeat([]seam.Use{use}, links)}})
 		}
 		for i, id := range [...]string{"drained", "drained later"} {
 			f, err := m.Finding(t.Context(), id)
@@ -166,7 +166,7 @@ func TestADrainedLegIsTestedWhenItReturns(t *testing.T) {
 		}
 		return tests
 	}
-	if during, after := testsAfter(locate.Use{Bypassed: true}), testsAfter(locate.Use{}); during != [2]int{} || after != [2]int{1, 1} {
+	if during, after := testsAfter(seam.Use{Bypassed: true}), testsAfter(seam.Use{}); during != [2]int{} || after != [2]int{1, 1} {
 		t.Errorf("tests during the drain: %v; once it is back: %v", during, after)
 	}
 }
@@ -206,7 +206,7 @@ func TestSilentAgentsAreNoDrain(t *testing.T) {
 		w := newDrainWatch()
 		for range 2 * unwatchedLooks {
 			m.followDrains(w)
-			m.testReturned(w, o, &analysis.Overview{Coverage: locate.Coverage{Rates: make([]float64, links), Uses: slices.Repeat([]locate.Use{{Bypassed: routedAround}}, links)}})
+			m.testReturned(w, o, &analysis.Overview{Coverage: seam.Coverage{Rates: make([]float64, links), Uses: slices.Repeat([]seam.Use{{Bypassed: routedAround}}, links)}})
 		}
 		if w.findings["f"].left() != routedAround {
 			t.Errorf("want it to count as drained: %t", routedAround)
@@ -218,7 +218,7 @@ func TestResumingIsNoUndrain(t *testing.T) {
 	t.Parallel()
 	o, err := startManager(t, threeHosts).currentOrders(t.Context())
 	must(t, err)
-	idle, link := &analysis.Overview{Coverage: locate.Coverage{Rates: make([]float64, len(o.topology.Links))}}, o.topology.Devices[o.hosts[0]].Out[0]
+	idle, link := &analysis.Overview{Coverage: seam.Coverage{Rates: make([]float64, len(o.topology.Links))}}, o.topology.Devices[o.hosts[0]].Out[0]
 	paused := *o
 	paused.paused = map[topology.DeviceID]bool{}
 	for _, host := range o.hosts {

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -22,8 +23,10 @@ import (
 )
 
 const (
-	// turnWait is how long a test waits for others to end.
-	turnWait = 20 * time.Second
+	// turnWait is how long a test of the collector's own waits for others to end. An operator's waits in the queue.
+	turnWait, queueWait = 20 * time.Second, api.TestWait / 2
+	// An operator's test goes on for orphanWait after its caller has gone, which is enough for most to be saved.
+	orphanWait = 30 * time.Second
 	// The test of a port joins its open findings, and the last that closed within relatedFor.
 	relatedFor = 30 * 24 * time.Hour
 )
@@ -34,21 +37,15 @@ func (m *Manager) ServeVerify(w http.ResponseWriter, r *http.Request) error {
 	if err := httpapi.ReadExactly(w, r, &request); err != nil {
 		return err
 	}
-	if err := checkRemarks(request.By, ""); err != nil {
-		return err
-	}
-	o, err := m.confirmedOrders(r.Context())
+	o, err := m.ordersForTests(r.Context(), request.By)
 	if err != nil {
 		return err
-	}
-	if o.enrols() || o.plan == nil {
-		return httpapi.Refuse(http.StatusConflict, "the collectors have no topology, so they cannot aim probes at a link")
 	}
 	links, findings, err := m.targets(r.Context(), o, request)
 	if err != nil {
 		return err
 	}
-	results, err := m.testCables(o, links[:min(len(links), verify.MostCables)], findings)
+	results, err := m.testInTurn(r.Context(), o, links[:min(len(links), verify.MostCables)], findings, 0)
 	if err != nil {
 		return err
 	}
@@ -56,10 +53,7 @@ func (m *Manager) ServeVerify(w http.ResponseWriter, r *http.Request) error {
 		why := fmt.Sprintf("a test covers %d of the finding's %d cables; name the others by port", verify.MostCables, len(links))
 		results = append(results, verify.Untested(o.topology.API(links[verify.MostCables]), why))
 	}
-	by := strings.TrimSpace(request.By)
-	if by == "" {
-		by = "operator" // an empty one stands for the collector
-	}
+	by := tester(request.By)
 	if err := m.record(o, results, by, findings); err != nil {
 		return err
 	}
@@ -70,6 +64,20 @@ func (m *Manager) ServeVerify(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return httpapi.WriteJSON(w, results)
+}
+
+// tester returns the name under which an operator's test is saved. An empty one would stand for the collector.
+func tester(by string) string { return cmp.Or(strings.TrimSpace(by), "operator") }
+
+func (m *Manager) ordersForTests(ctx context.Context, by string) (*orders, error) {
+	if err := checkRemarks(by, ""); err != nil {
+		return nil, err
+	}
+	o, err := m.confirmedOrders(ctx)
+	if err == nil && (o.unmapped() || o.plan == nil) {
+		err = httpapi.Refuse(http.StatusConflict, "the collectors have no topology, so they cannot aim probes at a link")
+	}
+	return o, err
 }
 
 // targets returns a link of each cable that a request names, and the findings that the results join, the named one first.
@@ -98,17 +106,12 @@ func (m *Manager) targets(ctx context.Context, o *orders, r api.VerifyRequest) (
 	case r.Finding != "" || r.Device == "" || r.Port == "":
 		return nil, nil, httpapi.BadRequest(`give either "device" and "port", or "finding"`)
 	}
-	device, ok := o.named(r.Device)
-	if !ok {
-		return nil, nil, httpapi.Refuse(http.StatusNotFound, "the topology has no device %.100q", r.Device)
+	link, err := o.linkAt(r.Device, r.Port)
+	if err != nil {
+		return nil, nil, err
 	}
-	out := o.topology.Devices[device].Out
-	i := slices.IndexFunc(out, func(id topology.LinkID) bool { return strings.EqualFold(o.topology.Links[id].FromPort, r.Port) })
-	if i < 0 {
-		return nil, nil, httpapi.Refuse(http.StatusNotFound, "the topology has no cable at port %.100q of %s", r.Port, o.nameOf(device))
-	}
-	findings, err := m.findingsOn(ctx, o.topology, out[i])
-	return out[i : i+1], findings, err
+	findings, err := m.findingsOn(ctx, o.topology, link)
+	return []topology.LinkID{link}, findings, err
 }
 
 // findingsOn returns the open findings that name a cable, and the last that closed.
@@ -130,24 +133,59 @@ func (m *Manager) findingsOn(ctx context.Context, t *topology.Topology, link top
 	}), err
 }
 
-// testCables tests some cables at once. It tries the five-tuples of the findings first.
+// testCables is a test of the collector's own, which gives up if others keep it waiting.
 func (m *Manager) testCables(o *orders, links []topology.LinkID, findings []api.Finding) ([]api.Verification, error) {
-	var cables []string
-	for _, link := range links {
-		cables = append(cables, string(min(o.topology.StableLink(link), o.topology.StableLink(o.topology.Links[link].Reverse))))
-	}
 	waiting, cancel := context.WithTimeout(m.Ctx, turnWait)
 	defer cancel()
-	release, err := m.registry.turns.Take(waiting, cables)
+	release, err := m.registry.turns.Take(waiting, cableIDs(o.topology, links))
 	if err != nil {
-		return nil, httpapi.Refuse(http.StatusConflict, "other tests are running; try again")
+		return nil, errors.New("other tests are running")
 	}
 	defer release()
+	return m.testNow(m.Ctx, o, links, findings, 0)
+}
+
+// testInTurn is an operator's test, which waits for others for as long as its caller does.
+func (m *Manager) testInTurn(
+	caller context.Context, o *orders, links []topology.LinkID, findings []api.Finding, size int,
+) ([]api.Verification, error) {
+	waiting, cancel := context.WithTimeout(m.Ctx, queueWait)
+	defer cancel()
+	defer context.AfterFunc(caller, cancel)()
+	release, err := m.registry.turns.Take(waiting, cableIDs(o.topology, links))
+	if err != nil {
+		return nil, httpapi.Refuse(http.StatusServiceUnavailable, "the test did not get its turn: %v", err)
+	}
+	defer release()
+	if present := m.orders.Load(); present.topology == o.topology { // hosts may have been paused meanwhile
+		o = present
+	}
+	testing, stop := context.WithCancel(m.Ctx)
+	defer stop()
+	defer context.AfterFunc(caller, func() {
+		clock.Sleep(testing, orphanWait)
+		stop()
+	})()
+	return m.testNow(testing, o, links, findings, size)
+}
+
+func cableIDs(t *topology.Topology, links []topology.LinkID) (cables []string) {
+	for _, link := range links {
+		cables = append(cables, string(min(t.StableLink(link), t.StableLink(t.Links[link].Reverse))))
+	}
+	return cables
+}
+
+// testNow tests some cables at once. It tries the five-tuples of the findings first.
+func (m *Manager) testNow(
+	ctx context.Context, o *orders, links []topology.LinkID, findings []api.Finding, size int,
+) ([]api.Verification, error) {
 	m.awaitAgents(o)
 	fleet, err := m.testers(o, len(links))
 	if err != nil {
 		return nil, err
 	}
+	fleet.Size = size
 	var harmed []api.Tuple
 	for _, f := range findings {
 		harmed = append(harmed, f.Tuples...)
@@ -160,13 +198,16 @@ func (m *Manager) testCables(o *orders, links []topology.LinkID, findings []api.
 			continue
 		}
 		go o.topology.Twins(link) // the first call is slow, and the verdict needs it
-		tests.Go(func() { results[i] = verify.Cable(m.Ctx, fleet, link, harmed, rand.New(rand.NewPCG(rand.Uint64(), 0))) })
+		tests.Go(func() { results[i] = verify.Cable(ctx, fleet, link, harmed, rand.New(rand.NewPCG(rand.Uint64(), 0))) })
 	}
 	if tests.Wait(); m.Ctx.Err() != nil {
 		return nil, replica.ErrNotLeader
+	} else if ctx.Err() != nil {
+		return nil, httpapi.Refuse(http.StatusRequestTimeout, "the test was stopped, since its caller had gone")
 	}
 	for i := range results {
-		results[i].Traffic = cmp.Or(results[i].Traffic, api.Probed(fleet.Classes, fleet.MTU))
+		longest := cmp.Or(results[i].Traffic, &api.ProbedTraffic{MaxBytes: fleet.MTU}).MaxBytes
+		results[i].Traffic = api.Tested(fleet.Classes, longest, o.plan.Options.ECT...)
 	}
 	return results, nil
 }
@@ -190,16 +231,23 @@ func (m *Manager) awaitAgents(o *orders) {
 	}
 }
 
+// spare returns the probes/s that a host may send for tests.
+func (o *orders) spare(host topology.DeviceID) float64 {
+	const usable = 0.88 // of the limit; the rest is for traces and messages
+	limit := usable * o.plan.MaxProbes()
+	return max(limit-o.plan.Sends(host), limit/20)
+}
+
 // testers returns the fleet as each of so many tests may use it.
 func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
-	const usable = 0.88 // of the limit; the rest is for traces and messages
 	fleet := &verify.Fleet{
 		Agents: &m.registry.tasks, Now: clock.Mono, Topology: o.topology, Ports: rotation.Ports{First: o.plan.Options.Port}, Surveys: m.registry.surveys.Latest(),
 		Background: m.analysis.Latest().Background, Spare: map[topology.DeviceID]float64{}, Faulty: map[topology.LinkID]bool{},
 		Suspected: map[topology.LinkID]bool{}, Congested: map[topology.LinkID]bool{}, Slow: map[topology.LinkID]bool{},
 		Classes: o.plan.Options.Classes, MTU: o.plan.Options.MTU, SmallMTUs: m.smallMTUs(o), Visitors: m.registry.surveys.Visitors,
+		Tests: tests, Room: &m.registry.turns.Room,
 	}
-	limit, now, format := usable*o.plan.MaxProbes(), clock.Mono(), 0
+	now, format := clock.Mono(), 0
 	m.registry.each(o, func(name string, a *agent) {
 		host, _ := o.named(name)
 		state := m.registry.state(o, name, now)
@@ -210,7 +258,7 @@ func (m *Manager) testers(o *orders, tests int) (*verify.Fleet, error) {
 			format = a.format
 			clear(fleet.Spare)
 		}
-		fleet.Spare[host] = max(limit-o.plan.Sends(host), limit/20) / float64(tests)
+		fleet.Spare[host] = o.spare(host) / float64(tests)
 	})
 	open, err := m.Findings(m.Ctx, store.FindingQuery{State: api.Open})
 	for _, f := range open {

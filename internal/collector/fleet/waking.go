@@ -9,6 +9,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/wake"
+	"dropsight/internal/stream"
 )
 
 // PathRelayWake takes a wake.Call from the leader.
@@ -26,7 +27,7 @@ func (n *Node) ServeWake(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	// Heartbeats and reports need the connections more.
-	if !n.Conns.Spare() {
+	if !n.Conns.Spare() && !stream.Carries(r) {
 		w.Header().Set("Connection", "close")
 		return httpapi.Refuse(http.StatusTooManyRequests, "this node is short of open files")
 	}

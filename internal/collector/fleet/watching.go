@@ -54,9 +54,9 @@ func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
 	before.paused, then.Uses = nil, nil // a look is about some seconds ago, so it goes by the rates alone
 	return &watch.Look{
 		Now: m.Timeline.Now(), Wall: m.Wall(), Interval: o.interval, Behind: found.Behind, Blind: found.Blind,
-		Topology: o.topology, Digest: o.layoutDigest(), Flat: o.Flat, States: m.notProbing(o), Vouched: &m.vouched,
+		Topology: o.topology, Digest: o.layoutDigest(), Flat: o.enrols(), States: m.notProbing(o), Vouched: &m.vouched,
 		Began: found.Began, Lapses: found.Lapses, Target: o.plan.Target, FloorAt: o.plan.FloorAt,
-		Classes: o.plan.Options.Classes, MTU: o.plan.Options.MTU, SmallMTUs: m.smallMTUs(o),
+		Classes: o.plan.Options.Classes, ECT: o.plan.Options.ECT, MTU: o.plan.Options.MTU, SmallMTUs: m.smallMTUs(o),
 		Port: func(link topology.LinkID) api.FabricPort {
 			rate, unwatched := measure(&before, &then, link)
 			return api.FabricPort{Rate: rate, PlannedRate: o.plan.Load(link), Unwatched: unwatched}

@@ -58,6 +58,12 @@ func (c *Conns) crowded() bool { return c.open.Load() > c.files-max(c.files/10, 
 // Spare reports whether there is room for a connection that the agents can do without.
 func (c *Conns) Spare() bool { return c.open.Load() <= c.files/2 }
 
+// ManyConns is the number of connections from which a node gains by agents' streams. See journal/one-stream.md.
+const ManyConns = 256
+
+// Many reports whether the node has that many.
+func (c *Conns) Many() bool { return c.open.Load() >= ManyConns }
+
 // Open returns how many connections are open.
 func (c *Conns) Open() int64 { return c.open.Load() }
 

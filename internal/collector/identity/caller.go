@@ -61,12 +61,8 @@ func (d *Directory) Check(c *Caller) error {
 	if len(d.Revoked) == 0 {
 		return nil
 	}
-	if _, ok := d.Revoked[sharedKey]; ok && c.Shared() {
-		return errors.New("the shared agent.pem is revoked: give this host its own credentials with `dropsight issue`")
-	}
-	_, revoked := d.Revoked[certificateKey(c.Fingerprint)]
-	if _, original := d.Revoked[certificateKey(c.Original)]; revoked || original {
-		return fmt.Errorf("%w: issue new ones", ErrRevoked)
+	if err := d.checkFile(fileOf(&c.Holder), c.Shared()); err != nil {
+		return err
 	}
 	for _, name := range c.aliases() {
 		for _, covered := range d.revokedNames[strings.ToLower(name)] {
@@ -74,6 +70,17 @@ func (d *Directory) Check(c *Caller) error {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+func (d *Directory) checkFile(f file, shared bool) error {
+	if _, ok := d.Revoked[sharedKey]; ok && shared {
+		return errors.New("the shared agent.pem is revoked: give this host its own credentials with `dropsight issue`")
+	}
+	_, revoked := d.Revoked[certificateKey(f.Fingerprint)]
+	if _, original := d.Revoked[certificateKey(f.Original)]; revoked || original {
+		return fmt.Errorf("%w: issue new ones", ErrRevoked)
 	}
 	return nil
 }

@@ -35,7 +35,16 @@ type shown struct {
 type Used struct {
 	Newest time.Time         `json:"newest"`          // the latest start of all
 	Names  map[string]Starts `json:"names,omitempty"` // by name in lower case; replaced, never changed
+	Last   file              `json:"last,omitzero"`   // releases up to 0.6.0 saved none
 }
+
+// file is what a revocation of a certificate goes by.
+type file struct {
+	Fingerprint string `json:"fingerprint,omitempty"`
+	Original    string `json:"original,omitempty"`
+}
+
+func fileOf(h *creds.Holder) file { return file{h.Fingerprint, h.Original} }
 
 // Starts are the earliest and the latest start of some certificates.
 type Starts struct {
@@ -50,6 +59,8 @@ func (u Used) includes(name string, start time.Time) bool {
 
 // add reports whether the certificate is news.
 func (u *Used) add(h *creds.Holder) (changed bool) {
+	changed = u.Last != fileOf(h)
+	u.Last = fileOf(h)
 	if h.Issued.After(u.Newest) {
 		u.Newest, changed = h.Issued, true
 	}

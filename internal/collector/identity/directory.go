@@ -14,7 +14,7 @@ import (
 // Directory is what a node must know to check its callers. It never changes once it is indexed.
 type Directory struct {
 	Topology *topology.Topology // nil if there is none yet
-	Flat     bool               // it is made up from the agents that checked in
+	Flat     bool               // its hosts are the agents that checked in
 	Revoked  Revoked
 	History  History
 	// ByName returns what a release without ids saved of the past of the host with a name, or nil.

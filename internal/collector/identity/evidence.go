@@ -168,9 +168,4 @@ func Confine(hb *api.Heartbeat, t *topology.Topology, host topology.DeviceID) {
 	hb.Surveys = slices.DeleteFunc(hb.Surveys, func(s api.Survey) bool { return foreign(s.Tuple.Src) })
 	hb.Unheard = slices.DeleteFunc(hb.Unheard, func(u api.Unheard) bool { return foreign(u.Dst) })
 	hb.Tallies = slices.DeleteFunc(hb.Tallies, func(tally api.Tally) bool { return foreign(tally.Addr) })
-	if news := hb.Mapped; news != nil {
-		news.Tuples = slices.DeleteFunc(news.Tuples, func(n api.TupleNews) bool {
-			return n.New != nil && foreign(n.New.Tuple.Src)
-		})
-	}
 }

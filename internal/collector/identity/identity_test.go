@@ -87,14 +87,7 @@ func TestWhoMayUploadAReport(t *testing.T) {
 	}
 	hb := api.Heartbeat{Warnings: []api.Hit{{Tuple: api.Tuple{Dst: neighbour}}, {Tuple: api.Tuple{Dst: home}}}}
 	host, _ := topo.Named("a")
-	from := func(src netip.Addr) api.TupleNews {
-		return api.TupleNews{New: &api.MappedTuple{Tuple: api.Tuple{Src: src}}}
-	}
-	hb.Mapped = &api.MapNews{Tuples: []api.TupleNews{from(neighbour), from(home)}}
 	Confine(&hb, topo, host)
-	if news := hb.Mapped.Tuples; len(news) != 1 || news[0].New.Tuple.Src != home {
-		t.Errorf("the heartbeat keeps %+v", news)
-	}
 	if len(hb.Warnings) != 1 || hb.Warnings[0].Tuple.Dst != home {
 		t.Errorf("the heartbeat keeps %+v", hb.Warnings)
 	}

@@ -34,15 +34,15 @@ func (d *Directory) Revokes(host api.StableID) bool {
 	return revoked
 }
 
-// ShutOut returns the revoked hosts that have shown no later credentials, in order.
-func (d *Directory) ShutOut() (hosts []api.StableID) {
-	for host, r := range d.revokedHosts {
-		if !d.Used(host).Newest.After(r.At) {
-			hosts = append(hosts, host)
-		}
+// ShutsOut reports whether a host, or the file that it last used, is revoked, and it has shown no later credentials.
+func (d *Directory) ShutsOut(host api.StableID) bool {
+	if len(d.Revoked) == 0 {
+		return false
 	}
-	slices.Sort(hosts)
-	return hosts
+	used := d.Used(host)
+	r, revoked := d.revokedHosts[host]
+	usedOnlyShared := len(used.Names) == 0
+	return revoked && !used.Newest.After(r.At) || d.checkFile(used.Last, usedOnlyShared) != nil
 }
 
 // IsOwnPast reports whether the caller made a report while it held the host that the report names.

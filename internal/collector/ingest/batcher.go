@@ -95,6 +95,11 @@ func takeUpTo[T any](batch []pending[T], queue *[]pending[T]) (_ []pending[T], s
 
 // Run hands one batch at a time to deal, at least period apart.
 func (b *Batcher[T]) Run(period time.Duration, deal func(context.Context, []T) (leader string, err error)) {
+	b.RunPaced(func() time.Duration { return period }, deal)
+}
+
+// RunPaced is Run with a period that may change.
+func (b *Batcher[T]) RunPaced(period func() time.Duration, deal func(context.Context, []T) (leader string, err error)) {
 	for {
 		select {
 		case <-b.life.Done():
@@ -114,7 +119,7 @@ func (b *Batcher[T]) Run(period time.Duration, deal func(context.Context, []T) (
 		for _, p := range batch {
 			p.done <- outcome{leader, err}
 		}
-		time.Sleep(period - time.Since(began))
+		time.Sleep(period() - time.Since(began))
 	}
 }
 

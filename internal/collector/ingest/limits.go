@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"dropsight/internal/api"
+	"dropsight/internal/codec"
 )
 
 // What an agent may send. The limits go by a field's type and name, so a new field has one from the start.
@@ -42,10 +43,29 @@ var decoder, _ = cbor.DecOptions{MaxArrayElements: maxList}.DecMode() // the opt
 
 // Decode reads an agent's CBOR into a pointer to a struct. It refuses what passes a limit, or could not be listed as JSON.
 func Decode(data []byte, message any) error {
+	if decodePlain(data, message) {
+		return nil
+	}
+	return decodeAny(data, message)
+}
+
+func roomFor(data []byte) int { return maxText + maxGrowth*len(data) }
+
+// decodePlain is Decode for a message that is within the limits, and has only fields that this version knows.
+func decodePlain(data []byte, message any) bool {
+	return codec.Unmarshal(data, message, codec.Limits{
+		Text: func(field string) int { return limitOf(field, maxText) },
+		List: func(field string) int { return limitOf(field, maxList) },
+		Room: roomFor(data),
+	})
+}
+
+// decodeAny is slower, but passes over unknown fields, and says what is wrong.
+func decodeAny(data []byte, message any) error {
 	if err := decoder.Unmarshal(data, message); err != nil {
 		return err
 	}
-	room := maxText + maxGrowth*len(data)
+	room := roomFor(data)
 	if path, err := check(reflect.ValueOf(message), "", &room); err != nil {
 		return fmt.Errorf("%s %w", strings.TrimPrefix(path, "."), err)
 	}

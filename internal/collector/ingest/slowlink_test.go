@@ -9,10 +9,9 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 )
 
-// An agent sends up to 512 KiB in one request, however slow its link is.
+// After a timeout an agent sends parts of 256 KiB: see TestABatchThatALinkIsTooSlowForGoesInParts.
 func TestABacklogCrossesALinkOf24Kbit(t *testing.T) {
 	var failure error
 	synctest.Test(t, func(t *testing.T) {
@@ -23,11 +22,13 @@ func TestABacklogCrossesALinkOf24Kbit(t *testing.T) {
 			}
 		}()
 		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", server)
-		r.ContentLength = 512 << 10
+		r.ContentLength = 256 << 10
 		w := replyWithDeadline{httptest.NewRecorder(), server}
 		_, failure = NewGate().Admit(w, r, api.MaxUpload, func([]byte) error { return nil })
 		server.Close()
 		time.Sleep(time.Minute)
 	})
-	known.Expect(t, "very-slow-link", "timeout", failure)
+	if failure != nil {
+		t.Error(failure)
+	}
 }

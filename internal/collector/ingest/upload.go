@@ -29,9 +29,17 @@ type Upload struct {
 }
 
 // ParseUpload reads an api.Upload. It refuses the whole if any report is malformed, or if allow refuses one.
-// A report that came as CBOR is saved as it came, with any fields that this version does not know. allow may change its Agent,
-// and take out of Replaces what is not to be retired.
+// A report is saved as CBOR, as it came. allow may change its Agent, and take out of Replaces what is not to be retired.
 func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Upload, error) {
+	return parse(body, isCBOR, false, allow)
+}
+
+// ParseCompactly is ParseUpload for store.Format8. It keeps only those reports as CBOR that have fields which this version does not know.
+func ParseCompactly(body []byte, isCBOR bool, allow func(*api.Report) error) (Upload, error) {
+	return parse(body, isCBOR, true, allow)
+}
+
+func parse(body []byte, isCBOR, compactly bool, allow func(*api.Report) error) (Upload, error) {
 	reports, err := split(body, isCBOR)
 	if err != nil {
 		return Upload{}, httpapi.Malformed(err)
@@ -46,7 +54,13 @@ func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Uploa
 			return Upload{}, httpapi.Refuse(http.StatusRequestEntityTooLarge, "a report is larger than the limit of %d bytes", api.MaxUpload)
 		}
 		var r api.Report
-		if err = Decode(data, &r); err == nil && r.ID.N == 0 {
+		var compact []byte
+		if !decodePlain(data, &r) {
+			err = decodeAny(data, &r)
+		} else if compactly {
+			compact = store.Compact(r, len(data))
+		}
+		if err == nil && r.ID.N == 0 {
 			err = errors.New("it needs an id, which counts from 1")
 		}
 		if err == nil && (len(r.Replaces) > api.MaxReplaced || slices.ContainsFunc(r.Replaces, unsound)) {
@@ -59,7 +73,9 @@ func ParseUpload(body []byte, isCBOR bool, allow func(*api.Report) error) (Uploa
 			return Upload{}, ErrTooLarge
 		}
 		agent := r.Agent
-		if err = allow(&r); err == nil && r.Agent != agent {
+		if err = allow(&r); compact != nil {
+			data = compact
+		} else if err == nil && r.Agent != agent {
 			data, err = withAgent(data, r.Agent)
 		}
 		if err != nil {
@@ -100,6 +116,9 @@ func split(body []byte, isCBOR bool) ([]cbor.RawMessage, error) {
 	}
 	var upload struct {
 		Reports []cbor.RawMessage `json:"reports"`
+	}
+	if decodePlain(body, &upload) {
+		return upload.Reports, nil
 	}
 	err := decoder.Unmarshal(body, &upload)
 	return upload.Reports, err

@@ -32,9 +32,10 @@ type Matrix struct {
 	byHost   map[topology.DeviceID]int
 	depth    int // samples for each pair
 
-	mu         sync.Mutex
-	unanswered uint64 // probes
-	rows       []*row // nil until a rack's agents have measured anything
+	mu              sync.Mutex
+	unanswered      uint64 // probes
+	within, between Histogram
+	rows            []*row // nil until a rack's agents have measured anything
 }
 
 // row is what one rack measured.
@@ -43,6 +44,7 @@ type row struct {
 	samples []uint16 // the pairs' rings, one after another
 	all     series   // to every other rack
 	pooled  [pooledSamples]uint16
+	unsaved Histogram
 }
 
 // series describes a ring of the latest samples. Its counts are for the present period and the one before.
@@ -96,6 +98,10 @@ func (m *Matrix) Add(host topology.DeviceID, trips []api.RoundTrips, now time.Du
 		r.pairs[to].add(r.samples[to*m.depth:][:m.depth], trip, now)
 		if to != from {
 			r.all.add(r.pooled[:], trip, now)
+			m.between.add(trip.Micros)
+			r.unsaved.add(trip.Micros)
+		} else {
+			m.within.add(trip.Micros)
 		}
 	}
 }

@@ -42,15 +42,6 @@ type Service struct {
 	backups atomic.Int32 // under way
 }
 
-// ServeFinding gives one finding.
-func (s *Service) ServeFinding(w http.ResponseWriter, r *http.Request) error {
-	f, err := s.Finding(r.Context(), r.PathValue("id"))
-	if err != nil {
-		return err
-	}
-	return httpapi.WriteJSON(w, f)
-}
-
 // ServeFindings gives a page of findings, and may wait for one.
 func (s *Service) ServeFindings(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.NewParams(r)

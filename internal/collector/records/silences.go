@@ -23,22 +23,6 @@ const (
 	maxSilence  = 290 * 365 * 24 * time.Hour // what a Duration holds
 )
 
-// ServeAck acknowledges a finding.
-func (s *Service) ServeAck(w http.ResponseWriter, r *http.Request) error {
-	ack := store.Ack{Finding: r.PathValue("id")}
-	if err := httpapi.ReadMessage(w, r, maxRemark, &ack.Acknowledgement); err != nil {
-		return err
-	}
-	if strings.TrimSpace(ack.By) == "" {
-		return httpapi.BadRequest(`say who takes the finding on, in "by"`)
-	}
-	if _, err := s.Finding(r.Context(), ack.Finding); err != nil {
-		return err
-	}
-	ack.At = s.Wall()
-	return httpapi.Done(w, s.Change(store.Change{Ack: &ack}))
-}
-
 // endedMutes returns the silences that have run out or were lifted, the latest first.
 func (s *Service) endedMutes(tx *kv.Tx) ([]api.Mute, error) {
 	mutes, err := store.Mutes(tx)
@@ -93,11 +77,13 @@ func Relabel(t *topology.Topology, m api.Mute) api.Mute {
 	if len(m.LinkIDs) > 0 {
 		l, cabled = t.LinkByStable(m.LinkIDs[0])
 	}
+	var removed []api.StableID // the findings of a cable can outlast it
 	if !cabled {
+		removed = m.LinkIDs
 		l, cabled = t.LinkAtPort(d, m.Port, m.Since)
 	}
 	if cabled {
-		m.Port, m.LinkIDs = t.Links[l].FromPort, cableIDs(t, l)
+		m.Port, m.LinkIDs = t.Links[l].FromPort, append(cableIDs(t, l), removed...)
 	}
 	return m
 }
@@ -196,17 +182,7 @@ func (s *Service) lift(inForce []api.Mute, order api.Mute) error {
 		order.Device, order.Port, order.DeviceID, order.LinkIDs = m.Device, m.Port, m.DeviceID, m.LinkIDs
 		lifts = append(lifts, order)
 	}
-	if s.Format() >= store.Format7 {
-		return s.Change(store.Change{Lifts: lifts})
-	}
-	for i := range lifts {
-		if err := s.Change(store.Change{Silence: &lifts[i]}); err != nil && i > 0 {
-			return httpapi.Refuse(http.StatusInternalServerError, "only some of the silences are lifted: %v", err)
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.Change(store.Change{Lifts: lifts})
 }
 
 // resolve spells a silence's DEVICE or DEVICE:PORT as the topology does, and adds their ids.

@@ -40,8 +40,9 @@ func (f Formats) shared(answers map[string]standing) int {
 func refuseOlder(format int, answers map[string]standing) error {
 	for _, address := range slices.Sorted(maps.Keys(answers)) {
 		if answers[address].Newest < format {
-			return fmt.Errorf("%s runs a version of dropsight before 0.4.0, which cannot run beside this one. "+
-				"Stop or upgrade every such collector, or upgrade all of them to 0.4.0 first", address)
+			return fmt.Errorf("%s runs a version of dropsight before 0.6.0, which cannot run beside this one, "+
+				"because it would save other data from the same log. "+
+				"Stop or upgrade every such collector, or upgrade all of them to 0.6.0 first", address)
 		}
 	}
 	return nil

@@ -35,19 +35,6 @@ const (
 // returnFormat is the first in which a finding can return without being saved as open.
 const returnFormat = 5
 
-// moreFlipsFormat is the first in which a finding has MoreFlips, or Continues another.
-const moreFlipsFormat = 5
-
-// inOlderFormat returns findings as the formats before that have them.
-func inOlderFormat(findings []api.Finding) []api.Finding {
-	findings = slices.Clone(findings)
-	for i := range findings {
-		f := &findings[i]
-		f.Flips, f.MoreFlips, f.Continues = f.AllFlips(), nil, ""
-	}
-	return findings
-}
-
 func findingKey(id string) []byte { return []byte(findingTable + id) }
 
 // Finding returns one finding.
@@ -88,6 +75,11 @@ func (w *writer) saveFinding(f *api.Finding, format int) error {
 	case f.State == api.Open && old.State != api.Open, f.Graded() == api.Critical && old.Graded() != api.Critical:
 		f.Acknowledged = nil
 	}
+	if format >= Format8 {
+		w.pageForGrowth(old, f)
+	} else { // as the members that do not know these fields save it
+		f.LossRatePeak, f.DarkRacks = 0, nil
+	}
 	return w.replace(old, f)
 }
 
@@ -127,7 +119,10 @@ func (w *writer) acknowledge(ack *Ack) error {
 	})
 }
 
-func (w *writer) verified(v Verified) error {
+func (w *writer) verified(v Verified, format int) error {
+	if traffic := v.Traffic; format < Format8 && traffic != nil {
+		traffic.ECT = nil // as the members that do not know this field save it
+	}
 	return w.amend(v.Finding, func(f *api.Finding) {
 		f.Verified = append(f.Verified, v.Verification)
 		f.Verified = f.Verified[max(len(f.Verified)-keptVerifications, 0):]

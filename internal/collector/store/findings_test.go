@@ -80,3 +80,33 @@ func TestACarriedAcknowledgementEndsIfTheFaultProvesToBeAnother(t *testing.T) {
 		}
 	}
 }
+
+// Version 0.6.0 knows confirmed, and neither of the others. Replicas would part if this one saved it differently.
+func TestAVerificationInFormat7IsSavedAsOlderMembersSaveIt(t *testing.T) {
+	for format, kept := range map[int]int{Format7: 0, Format8: 1} {
+		f := newFixture(t)
+		verified := Verified{Finding: "a"}
+		verified.Traffic = api.Tested([]int{26}, 1500, 26)
+		f.change(Change{Format: format, Findings: []api.Finding{{ID: "a", State: api.Open}}, Verified: []Verified{verified}})
+		f.view(func(tx *kv.Tx) error {
+			got, err := Finding(tx, "a")
+			if err == nil && len(got.Verified[0].Traffic.ECT) != kept {
+				t.Errorf("format %d saves %+v", format, got.Verified[0].Traffic)
+			}
+			return err
+		})
+	}
+}
+
+func TestAFindingInFormat7IsSavedAsOlderMembersSaveIt(t *testing.T) {
+	f := newFixture(t)
+	sent := api.Finding{ID: "a", State: api.Open, Confirmed: true, LossRatePeak: 0.1, DarkRacks: make([]api.DarkRack, 1)}
+	f.change(Change{Format: Format7, Findings: []api.Finding{sent}})
+	f.view(func(tx *kv.Tx) error {
+		got, err := Finding(tx, "a")
+		if err == nil && (!got.Confirmed || got.LossRatePeak != 0 || got.DarkRacks != nil) {
+			t.Errorf("it is saved as %+v", got)
+		}
+		return err
+	})
+}

@@ -10,8 +10,7 @@ import (
 	"dropsight/internal/must"
 )
 
-// Members that read no format 5 would drop more_flips.
-func TestEveryFlipOfGarbledFramesIsSavedInEachFormat(t *testing.T) {
+func TestEveryFlipOfGarbledFramesIsSaved(t *testing.T) {
 	rng, want := rand.New(rand.NewPCG(1, 0)), map[api.Flip]bool{}
 	var flips []api.Flip
 	for i := range 2 * 8 * 9000 {
@@ -22,23 +21,19 @@ func TestEveryFlipOfGarbledFramesIsSavedInEachFormat(t *testing.T) {
 	}
 	var f api.Finding
 	f.SetFlips(flips)
-	for format := OldestFormat; format <= Format; format++ {
-		command := must.Get((&Change{Format: format, Findings: []api.Finding{f}}).Command())
-		var read Change
-		if err := json.Unmarshal(command[1:], &read); err != nil {
-			t.Fatal(err)
-		}
-		flips, got := read.Findings[0].Flips, map[api.Flip]bool{}
-		if format >= moreFlipsFormat {
-			if flips = read.Findings[0].AllFlips(); len(command) > 1<<20 {
-				t.Errorf("the command has %d bytes", len(command))
-			}
-		}
-		for _, flip := range flips {
-			got[flip] = true
-		}
-		if len(flips) != len(want) || !maps.Equal(got, want) {
-			t.Errorf("format %d has other flips: %d of %d", format, len(flips), len(want))
-		}
+	command := must.Get((&Change{Format: Format, Findings: []api.Finding{f}}).Command())
+	var read Change
+	if err := json.Unmarshal(command[1:], &read); err != nil {
+		t.Fatal(err)
+	}
+	flips, got := read.Findings[0].AllFlips(), map[api.Flip]bool{}
+	if len(command) > 1<<20 {
+		t.Errorf("the command has %d bytes", len(command))
+	}
+	for _, flip := range flips {
+		got[flip] = true
+	}
+	if len(flips) != len(want) || !maps.Equal(got, want) {
+		t.Errorf("it has other flips: %d of %d", len(flips), len(want))
 	}
 }

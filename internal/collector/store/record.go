@@ -9,12 +9,12 @@ import (
 )
 
 // Records are reports one after another, framed so that they can be saved and filtered without decoding them.
-// Each is its id, the lengths of its agent's name and of its CBOR, and then those two.
+// Each is its id, the lengths of its agent's name and of its body, and then those two.
 type Records []byte
 
 const recordHeader = 8 + 8 + 4 + 4
 
-// Append adds a report. body is its CBOR.
+// Append adds a report. body is its CBOR, or comes from Compact.
 func (r Records) Append(id api.ReportID, agent string, body []byte) Records {
 	r = binary.BigEndian.AppendUint64(r, id.Run)
 	r = binary.BigEndian.AppendUint64(r, id.N)
@@ -24,7 +24,7 @@ func (r Records) Append(id api.ReportID, agent string, body []byte) Records {
 }
 
 // Retire adds a record that is no report: from then on, reports with these ids are repeats. It needs format 5.
-// It has no CBOR, and the last N in place of a name.
+// It has no body, and the last N in place of a name.
 func (r Records) Retire(ids api.IDRange) Records {
 	return r.Append(ids.First, string(binary.BigEndian.AppendUint64(nil, ids.Last)), nil)
 }

@@ -84,7 +84,7 @@ type ReportQuery struct {
 // Reports returns a page of reports in Seq order, and whether more follow.
 func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err error) {
 	page = []api.SavedReport{}
-	var bodies [][]byte
+	var records []record
 	agent, size := []byte(q.Agent), 0
 	visit := func(c chunk) bool {
 		for seq, r := range c.all() {
@@ -94,7 +94,7 @@ func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err e
 			if more = q.Limit > 0 && len(page) == q.Limit || q.Bytes > 0 && size >= q.Bytes; more {
 				return false
 			}
-			page, bodies = append(page, api.SavedReport{Seq: seq, Saved: c.saved()}), append(bodies, r.body())
+			page, records = append(page, api.SavedReport{Seq: seq, Saved: c.saved()}), append(records, r)
 			q.After, size = seq, size+len(r)
 		}
 		return true
@@ -109,18 +109,18 @@ func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err e
 	default:
 		eachChunk(tx, q.After, visit)
 	}
-	return page, more, decodeAll(bodies, page)
+	return page, more, decodeAll(records, page)
 }
 
 // decodeAll shares a long page among processors, because the locator waits for it.
-func decodeAll(bodies [][]byte, page []api.SavedReport) error {
-	const share = 256
+func decodeAll(records []record, page []api.SavedReport) error {
+	const share = 32
 	var group errgroup.Group
 	group.SetLimit(max(runtime.GOMAXPROCS(0)-1, 1))
 	for first := 0; first < len(page); first += share {
 		group.Go(func() (err error) {
 			for i := first; i < min(first+share, len(page)) && err == nil; i++ {
-				err = api.Unmarshal(bodies[i], &page[i].Report)
+				err = records[i].decode(&page[i].Report)
 			}
 			return err
 		})

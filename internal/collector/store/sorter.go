@@ -120,7 +120,7 @@ type evidence struct {
 func evidenceOf(c chunk) (e evidence) {
 	for seq, record := range c.all() {
 		var r api.Report
-		if api.Unmarshal(record.body(), &r) == nil {
+		if record.decode(&r) == nil {
 			e.harms = appendHarms(e.harms, seq, &r)
 			e.any = e.any || len(e.harms)+len(r.Silences)+len(r.Surveys)+len(r.Host)+len(r.Unheard)+len(r.Tallies) > 0
 		}

@@ -13,19 +13,20 @@ import (
 	"dropsight/internal/collector/store/kv"
 )
 
-// Format is the newest version of the tables and commands below. Those back to OldestFormat are read as they are,
-// and written for as long as a member of the group reads no newer: see term.Term.Format.
+// Format is the newest version of the tables and commands below. Those back to OldestFormat are read as they are.
 const (
-	Format       = Format7
+	Format       = Format8
 	OldestFormat = 2
 )
 
-// Format6 is the first format that version 0.4.0 cannot read. Whatever that version would misread, or apply
-// differently, waits until term.Term.Format has reached it.
+// Format6 is the first format that version 0.4.0 cannot read. Commands in an old log apply as they did in their format.
 const Format6 = 6
 
 // Format7 is the same for version 0.5.0.
 const Format7 = 7
+
+// Format8 is the same for version 0.6.0.
+const Format8 = 8
 
 // The tables, by the first byte of their keys.
 const (
@@ -96,15 +97,6 @@ type Change struct {
 
 // Command encodes the change for Apply.
 func (c *Change) Command() ([]byte, error) {
-	if c.Format < Format6 {
-		c.dropIDs()
-	}
-	if c.Format < moreFlipsFormat {
-		c.Findings = inOlderFormat(c.Findings)
-	}
-	if c.Format == 2 {
-		return c.inFormat2()
-	}
 	c.Checkpoints = map[string][]byte{}
 	for i := range c.Findings {
 		if f := &c.Findings[i]; f.Checkpoint != nil {
@@ -113,22 +105,6 @@ func (c *Change) Command() ([]byte, error) {
 	}
 	data, err := json.Marshal(c)
 	return append([]byte{changeCommand}, data...), err
-}
-
-// inFormat2 leaves out what that format has no place for. It keeps one silence for each device.
-func (c *Change) inFormat2() ([]byte, error) {
-	old := Change{At: c.At, Findings: c.Findings, Located: c.Located, Ack: c.Ack, Notes: c.Notes, Prune: c.Prune}
-	switch s := c.Silence; {
-	case s == nil:
-	case s.Port != "":
-		return nil, errors.New("one port cannot be silenced until every collector has been upgraded")
-	case s.Until.After(s.Since):
-		old.Mutes = []api.Mute{*s}
-	default:
-		old.Unmute = []string{s.Device}
-	}
-	data, err := json.Marshal(old)
-	return append([]byte{format2Command}, data...), err
 }
 
 // writer is a transaction with its totals at hand.
@@ -196,7 +172,7 @@ func (w *writer) change(data []byte) error {
 		err = errors.Join(err, w.silence(lift, c.Format))
 	}
 	for _, v := range c.Verified {
-		err = errors.Join(err, w.verified(v))
+		err = errors.Join(err, w.verified(v, c.Format))
 	}
 	for name, value := range c.Notes {
 		w.saveNote(name, value)

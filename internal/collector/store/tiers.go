@@ -46,13 +46,13 @@ func RescuedBytes(tx *kv.Tx) (int64, error) {
 }
 
 func (r record) rare() bool {
-	// Most reports lack even the words, and so need no decoding.
+	// Most reports in CBOR lack even the words, and so need no decoding.
 	mentions := func(word string) bool { return bytes.Contains(r.body(), []byte(word)) }
-	if !mentions("\x64host") && !mentions("silences") && !mentions("corruption") {
+	if !r.isCompact() && !mentions("\x64host") && !mentions("silences") && !mentions("corruption") {
 		return false
 	}
 	var report api.Report
-	if api.Unmarshal(r.body(), &report) != nil {
+	if r.decode(&report) != nil {
 		return false
 	}
 	corrupt := func(h api.Hit) bool { return h.Kind == api.Corruption }

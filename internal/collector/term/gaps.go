@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/timeline"
@@ -15,14 +14,6 @@ import (
 
 // Gaps returns the spans that restores lost, oldest first.
 func (t *Term) Gaps(ctx context.Context) ([]api.Gap, error) { return Read(ctx, t, store.Gaps) }
-
-// AwaitFormat gives the members a moment to agree on the newest format.
-func (t *Term) AwaitFormat() {
-	ctx, cancel := context.WithTimeout(t.Ctx, 2*time.Second)
-	defer cancel()
-	for t.Format() < store.Format && clock.Sleep(ctx, 10*time.Millisecond) {
-	}
-}
 
 // DateGaps ends the gap of a restore, and saves what the next would need to date its own. A term begins with it.
 // It seldom has to write.

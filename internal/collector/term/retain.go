@@ -9,7 +9,7 @@ import (
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
@@ -55,7 +55,7 @@ type retainer struct {
 // due returns the change to make now, which may be empty.
 func (r *retainer) due(now, behind time.Duration) (change store.Change, err error) {
 	// Hits are weighed with those just before them.
-	lagging := behind + locate.ReplayLeast
+	lagging := behind + seam.ReplayLeast
 	decidedAfter := max(api.FoundWithin, lagging)
 	due, err := View(r.Term, func(tx *kv.Tx) (*store.Prune, error) {
 		totals, totalsErr := store.ReadTotals(tx)

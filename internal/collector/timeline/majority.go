@@ -71,7 +71,8 @@ func (m *majority) vote(agent api.StableID, offset api.Instant, now time.Duratio
 	if m.ahead == nil {
 		m.ahead, m.votes = map[api.StableID]time.Duration{}, map[api.StableID]api.Instant{}
 	}
-	if _, known := m.ahead[agent]; !known {
+	since, known := m.ahead[agent]
+	if !known || now-since > votingPeriod {
 		m.ahead[agent] = now
 	}
 	if m.recent[agent] || m.earlier[agent] || m.size() < 2 {

@@ -56,3 +56,19 @@ func TestALoneRestoredNodeDoesNotLeapByTheOldErrorOfItsClock(t *testing.T) {
 		}
 	}
 }
+
+// Agents call a follower only while they search, so it may not hear from them between two pauses.
+func TestAFollowerHoldsAnAgentBackInEachPause(t *testing.T) {
+	const offset, first, pause = api.Instant(1e15), time.Hour, time.Minute
+	for name, c := range map[string]struct{ leap, between time.Duration }{
+		"the first was made up for": {pause, votingPatience + time.Second},
+		"it was not":                {0, 2 * votingPeriod},
+	} {
+		line := &Timeline{offset: offset, tied: offset, margin: 1}
+		line.followMajority("a", offset.Add(pause), first)
+		line.Follow(Sample{Reading: Reading{Now: offset.Add(first + c.leap)}, Sent: first, Received: first})
+		if !line.followMajority("a", offset.Add(c.leap+pause), first+c.between) {
+			t.Errorf("%s: the agent is passed on to a leader that would set it back", name)
+		}
+	}
+}

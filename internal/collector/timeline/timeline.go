@@ -68,6 +68,9 @@ func (t *Timeline) Follow(s Sample) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.wall = groupClock{skew: s.Skew}
+	if s.offset() > t.offset.Add(agree) { // the leader has made up for a pause, so a later one starts new waits
+		t.agents.ahead, t.agents.votes = nil, nil
+	}
 	margin := t.margin + time.Duration(float64(s.Now.Sub(t.tied).Abs())*drift)
 	if t.margin == 0 || s.margin() <= margin || s.offset().Sub(t.offset).Abs() > s.margin()+margin {
 		t.offset, t.tied, t.margin = s.offset(), s.Now, max(s.margin(), 1)

@@ -13,7 +13,7 @@ import (
 // darkProbes are enough to show whether anything gets through on a five-tuple.
 const darkProbes = 2000
 
-// A pace gives each flow its probes, and says how long they take.
+// A pace gives flows their probes, and says how long they take.
 type pace func([]*flow) (probes map[*flow]float64, length time.Duration)
 
 // burst sends on the flows that can tell anything, has the senders trace them again, and then asks the receivers.
@@ -29,17 +29,29 @@ func (t *test) burst(ctx context.Context, pace pace) {
 	for _, f := range t.flows {
 		f.counted, f.sent, f.afterPath, f.after = false, api.BurstCount{}, api.Path{}, route.Trace{}
 	}
-	var send, count step
+	var send step
 	for _, f := range flows {
+		if _, paced := probes[f]; !paced {
+			continue
+		}
 		task := t.task(&send, t.sender(f), f, api.Task{For: length, TraceWait: confirmWait})
-		task.Send = append(task.Send, api.Burst{Tuple: f.tuple, Probes: max(1, int(probes[f]+0.5))})
+		f.asked = max(1, int(probes[f]+0.5))
+		task.Send = append(task.Send, t.stratum.burst(f.tuple, f.asked))
 		task.Traces = append(task.Traces, api.TraceTask{Tuple: f.tuple, Ask: t.hops(f)})
 	}
 	began := t.Now()
 	t.run(ctx, &send, length+confirmWait, func(f *flow, r *api.TaskResult, i int) {
-		f.sent, f.vouched = r.Sent[i], r.Vouched
+		f.sent, f.vouched, f.sized = r.Sent[i], r.Vouched, r.Sized
 		t.retraced(f, &r.Paths[i])
 	})
+	t.starved = t.starved || t.fellShort()
+	t.count(ctx, flows, began)
+	insist(t.unconfirmed, func(flows []*flow) { t.confirm(ctx, flows) })
+}
+
+// count asks the receivers what has arrived of the probes that were sent since a time.
+func (t *test) count(ctx context.Context, flows []*flow, began time.Duration) {
+	var count step
 	back := t.Now() - began + linger + graceForMost
 	for _, f := range flows {
 		if f.sent.Probes > 0 {
@@ -48,11 +60,19 @@ func (t *test) burst(ctx context.Context, pace pace) {
 		}
 	}
 	t.run(ctx, &count, linger, func(f *flow, r *api.TaskResult, i int) {
-		fits := t.mtu(t.sender(f)) <= t.mtu(t.receiver(f))
-		f.caught, f.vouched, f.counted = r.Counted[i], f.vouched && r.Vouched && fits, true
+		f.caught, f.vouched, f.counted = r.Counted[i], f.vouched && r.Vouched && t.fits(f), true
 	})
-	insist(t.unconfirmed, func(flows []*flow) { t.confirm(ctx, flows) })
 }
+
+// mostSent and mostReceived return the probes/s that a host can handle in a test.
+func (t *test) mostSent(host topology.DeviceID) float64 { return min(t.Spare[host], mostPerHost) }
+
+func (t *test) mostReceived(host topology.DeviceID) float64 {
+	return min(mostReads*max(1, float64(t.merged[host])), mostPerHost)
+}
+
+// fits reports whether a flow's receiver takes all that its sender sends.
+func (t *test) fits(f *flow) bool { return t.mtu(t.sender(f)) <= t.mtu(t.receiver(f)) }
 
 // unstable reports whether traces cannot be relied on at the cable.
 func (t *test) unstable() bool {
@@ -76,8 +96,8 @@ func (t *test) share(flows []*flow) (probes map[*flow]float64, length time.Durat
 		receives[t.receiver(f)] += probes[f]
 	}
 	needs := func(f *flow) float64 { // seconds
-		reads := mostReads * max(1, float64(t.merged[t.receiver(f)]))
-		return max(sends[t.sender(f)]/min(t.Spare[t.sender(f)], mostPerHost), receives[t.receiver(f)]/min(reads, mostPerHost))
+		from, to := t.sender(f), t.receiver(f)
+		return max(sends[from]/t.mostSent(from), receives[to]/t.mostReceived(to))
 	}
 	seconds, most := leastBurst.Seconds(), max(sentBy-(t.Now()-t.began), leastBurst).Seconds()
 	fewest := 0.0

@@ -63,6 +63,7 @@ func SameCable(t *topology.Topology, a, b topology.LinkID) bool {
 type Turns struct {
 	// Saving is held while results are saved, since the Failures of all cables are saved as one.
 	Saving sync.Mutex
+	Room   Room
 
 	mu      sync.Mutex
 	running map[*[]string]chan struct{} // closed at the end
@@ -126,18 +127,6 @@ func (s *Surveys) Add(surveys []api.Survey) {
 			s.latest = append(s.latest, survey)
 		default:
 			s.latest[s.next], s.next = survey, (s.next+1)%keptSurveys
-		}
-	}
-}
-
-// AddMapped takes the first traces of planned five-tuples, since an agent that maps sends no surveys. news may be nil.
-func (s *Surveys) AddMapped(news *api.MapNews) {
-	if news == nil {
-		return
-	}
-	for _, n := range news.Tuples {
-		if n.New != nil && n.New.Origin == api.OriginPlanned && len(n.Traces) > 0 && !n.Traces[0].Dead {
-			s.Add([]api.Survey{{Tuple: n.New.Tuple, Path: n.Traces[0].Path}})
 		}
 	}
 }

@@ -27,6 +27,7 @@ type evidence struct {
 // judge says what the flows show of one direction. Clean comes last: whatever is in doubt is Untested.
 func (t *test) judge(d *direction) api.LinkTest {
 	e := &evidence{test: t, link: d.link}
+	d.tooFew = false
 	var dead []*flow
 	for _, f := range t.chosen() {
 		switch {
@@ -78,6 +79,7 @@ func (t *test) judge(d *direction) api.LinkTest {
 	case loss.harmed || flips.harmed || e.onlyItFlips():
 		return conclude(api.Harmed, "%s%s", counts(result), e.twinNote())
 	case loss.unconfirmed != "" || flips.unconfirmed != "":
+		d.tooFew = true
 		return conclude(api.Untested, "%s, but the fault may as well be at %s", counts(result), max(loss.unconfirmed, flips.unconfirmed))
 	case ownSwitch >= 0:
 		return conclude(api.Untested, "%s, but %s harms probes on its other links too", counts(result), e.describe(causes[ownSwitch]))
@@ -93,10 +95,9 @@ func (t *test) judge(d *direction) api.LinkTest {
 		return conclude(api.Untested, "%s, but none of the five-tuples that were harmed before could be sent across it; try again", counts(result))
 	case t.Slow[d.link]:
 		return conclude(api.Untested, "%s, but probes come late there; test it when that finding has closed", counts(result))
-	case result.LossRateHigh > cleanBelow && (t.limited || t.capped):
-		return conclude(api.Untested, "%s, which shows only that it loses under %s: the limit of --max-mbit leaves too few probes", counts(result), rate(result.LossRateHigh))
-	case result.LossRateHigh > cleanBelow:
-		return conclude(api.Untested, "%s, which shows only that it loses under %s", counts(result), rate(result.LossRateHigh))
+	case result.LossRateHigh > t.stratum.mostHidden, result.Sent < t.stratum.least:
+		d.tooFew = true
+		return conclude(api.Untested, "%s", t.tooFew(result))
 	}
 	return conclude(api.Clean, "%s%s, so under %s", counts(result), e.excuse(result, causes), rate(result.LossRateHigh))
 }
@@ -104,7 +105,8 @@ func (t *test) judge(d *direction) api.LinkTest {
 // missesHarmed reports whether five-tuples that were harmed before may still cross a suspected link, and none of them is in the evidence.
 func (e *evidence) missesHarmed(d *direction) bool {
 	crosses := func(f *flow) bool { return f.harmed && f.aim == d && e.chance(f.trace.Route, d.link) > 0 }
-	return e.Suspected[d.link] && (d.victimsAway || slices.ContainsFunc(e.flows, crosses)) && !slices.ContainsFunc(e.across, crosses)
+	suspected := e.Suspected[d.link] || e.hasVictims
+	return suspected && (d.victimsAway || slices.ContainsFunc(e.flows, crosses)) && !slices.ContainsFunc(e.across, crosses)
 }
 
 // leaveOutDoubtful drops flows that could make the link look better or worse than it is.

@@ -1,7 +1,9 @@
 package verify
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -14,11 +16,22 @@ import (
 // Cable tests a link and its reverse. harmed are five-tuples that were harmed there before, which are tried first.
 // A port can fail for one address family alone, so each is tested, side by side. The result has no At and no By.
 func Cable(ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api.Tuple, random *rand.Rand) api.Verification {
-	networks := networksAcross(fleet, link, harmed)
-	if len(networks) == 1 {
-		return cableIn(ctx, fleet, networks[0], link, harmed, random)
+	v := cableInAll(ctx, fleet, link, harmed, random)
+	if fleet.Size != 0 && v.Outcome == api.Clean {
+		v.Summary += fmt.Sprintf(", and %d-byte probes came through too", fleet.Size)
 	}
+	return v
+}
+
+func cableInAll(
+	ctx context.Context, fleet *Fleet, link topology.LinkID, harmed []api.Tuple, random *rand.Rand,
+) api.Verification {
+	networks := networksAcross(fleet, link, harmed)
 	part := *fleet
+	part.Tests, part.Room = max(fleet.Tests, 1)*len(networks), cmp.Or(fleet.Room, new(Room))
+	if len(networks) == 1 {
+		return cableIn(ctx, &part, networks[0], link, harmed, random)
+	}
 	part.Spare = maps.Clone(fleet.Spare)
 	for host := range part.Spare {
 		part.Spare[host] /= float64(len(networks))

@@ -32,6 +32,7 @@ func (t *test) ruleOutOverflow(ctx context.Context, results *[2]api.LinkTest) {
 	if scale == 0 {
 		return
 	}
+	t.gentle = true
 	probes := map[*flow]float64{}
 	for _, f := range t.chosen() {
 		probes[f] = min(scale*float64(f.sent.Probes), gentleProbes/2)

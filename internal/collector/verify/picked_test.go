@@ -1,12 +1,10 @@
 package verify
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"dropsight/internal/api"
-	"dropsight/internal/known"
 	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
@@ -28,15 +26,13 @@ func onFewTuples(topo *topology.Topology, seed uint64) (v api.Verification, met 
 
 func TestALinkThatHarmsFewFiveTuplesIsNotClean(t *testing.T) {
 	topo := newTopology(t, usual)
-	var missed error
 	for seed := range uint64(20) {
 		switch v, met := onFewTuples(topo, seed); {
 		case v.Outcome != api.Clean:
 		case met:
 			t.Errorf("seed %d: it is clean although the test met the fault: %s", seed, v.Summary)
 		default:
-			missed = fmt.Errorf("it is clean, since the test sent on no harmed five-tuple (seed %d)", seed)
+			t.Errorf("it is clean, since the test sent on no harmed five-tuple (seed %d)", seed)
 		}
 	}
-	known.Expect(t, "verify-few-tuples", "^it is clean, since the test sent on no harmed five-tuple", missed)
 }

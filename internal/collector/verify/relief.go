@@ -55,6 +55,17 @@ func (t *test) managed(d *direction) (sent float64, dropped bool) {
 	return sent, dropped
 }
 
+// fellShort reports whether the hosts sent under half of what the latest burst asked of them across the cable.
+func (t *test) fellShort() bool {
+	sent, asked := 0, 0
+	for _, f := range t.chosen() {
+		if t.across(f) {
+			sent, asked = sent+f.sent.Probes, asked+f.asked
+		}
+	}
+	return 2*sent < asked
+}
+
 // missedAgents reports whether any host was late for a task, or sent nothing of its burst.
 func (t *test) missedAgents() bool {
 	return slices.Contains(slices.Collect(maps.Values(t.absent)), true) ||

@@ -10,6 +10,11 @@
 //	judge.go    says what that shows of each direction
 //	relief.go   sends again, more slowly, if the hosts could not keep up
 //	overflow.go asks whether the burst itself overflowed a queue
+//	sweep.go    asks whether a link that seems clean harms a few five-tuples
+//	lengths.go  says which lengths of packet a fault could still hide in
+//	rounds.go   sends those until the fault would have shown
+//	rates.go    says how fast those rounds go
+//	sums.go     adds up those rounds
 //	shares.go   asks whether a link that seems dead is only drained
 //	former.go   asks that of the five-tuples that once crossed it
 //	weigh.go    compares the harm across the cable with that beside it
@@ -65,10 +70,15 @@ type Fleet struct {
 	Ports    rotation.Ports
 	// Spare is the probes/s that each host may send besides its rotation. It holds only hosts that can take part.
 	Spare map[topology.DeviceID]float64
+	// Tests is how many share the Fleet. Room is shared with other Fleets too, and is nil if there are none.
+	Tests int
+	Room  *Room
 	// Classes and MTU are those of the fleet's probes. SmallMTUs are those of the hosts that take less.
 	Classes   []int
 	MTU       int
 	SmallMTUs map[topology.DeviceID]int
+	// Size, if set, is an IP length at which a clean link is tested too.
+	Size int
 	// Background is the loss per path on the healthy fabric.
 	Background float64
 	// Faulty links are kept off the five-tuples' paths where possible.
@@ -122,7 +132,11 @@ type test struct {
 	hidden bool
 	// capped says that the hosts' limits cut the probes, and limited that they leave few.
 	capped, limited bool
+	starved         bool          // the hosts have fallen short in some burst; later ones ask less of them
 	length          time.Duration // of the latest burst
+	gentle          bool          // its rate was lowered for a queue
+	hasVictims      bool          // a sweep has found harmed five-tuples across the cable
+	stratum         stratum       // of the latest burst
 
 	directions [2]*direction
 	flows      []*flow // all that were tried
@@ -140,6 +154,7 @@ type direction struct {
 	// expected is how many of the five-tuples that were traced should have crossed it, under even ECMP.
 	expected    float64
 	victimsAway bool // a five-tuple that was harmed may cross it, but its hosts cannot take part
+	tooFew      bool // more probes may settle it
 	repeats     int  // traces that went the same side of it as an earlier one
 	// unplaced are the lost flows that are held against it only because traces have crossed its siblings.
 	unplaced []*flow
@@ -163,6 +178,9 @@ type flow struct {
 	after        route.Trace // of afterPath
 	counted      bool        // both ends have answered
 	vouched      bool
+	sized        bool    // see api.TaskResult
+	allowed      float64 // probes/s, by the hosts' limits
+	asked        int     // probes, in the latest burst
 	sent, caught api.BurstCount
 }
 
@@ -176,13 +194,19 @@ func cableIn(ctx context.Context, fleet *Fleet, network topology.Network, link t
 	for attempt := 1; ; attempt++ {
 		t := newTest(fleet, network, link, random)
 		results := t.measure(ctx, harmed)
+		if victims := t.sweep(ctx, results); len(victims) > 0 {
+			t = newTest(fleet, network, link, random)
+			t.hasVictims = true
+			results = t.measure(ctx, slices.Concat(victims, harmed))
+		}
+		t.ruleOutFloor(ctx, &results)
 		for i, earlier := range v.Directions {
 			if results[i].Outcome == api.Untested && earlier.Outcome == api.Clean {
 				results[i] = earlier
 			}
 		}
 		v, longest = summarize(results[0], results[1]), min(longest, t.longestAcross())
-		v.Traffic = api.Probed(fleet.Classes, longest)
+		v.Traffic = api.Tested(fleet.Classes, longest)
 		if v.Outcome != api.Untested {
 			v.Assumes = t.fabric.Assumption(link)
 			return v
@@ -209,6 +233,7 @@ func newTest(fleet *Fleet, network topology.Network, link topology.LinkID, rando
 		}
 	}
 	near, far := t.sides(link)
+	t.stratum = t.mix(rotation.Short)
 	t.directions = [2]*direction{{link: link, from: near, to: far}, {link: t.Topology.Links[link].Reverse, from: far, to: near}}
 	return t
 }
@@ -216,6 +241,9 @@ func newTest(fleet *Fleet, network topology.Network, link topology.LinkID, rando
 func (t *test) measure(ctx context.Context, harmed []api.Tuple) [2]api.LinkTest {
 	t.search(ctx, harmed)
 	t.burst(ctx, t.share)
+	for _, f := range t.chosen() {
+		f.allowed = float64(f.asked) / t.length.Seconds()
+	}
 	results := [...]api.LinkTest{t.judge(t.directions[0]), t.judge(t.directions[1])}
 	t.relieveHosts(ctx, &results)
 	t.ruleOutOverflow(ctx, &results)

@@ -246,7 +246,7 @@ func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Durat
 		if task == nil || f.mute != nil && f.mute(host.Name) {
 			continue
 		}
-		r, probes := api.TaskResult{Merged: 32, Vouched: len(task.Count) == 0 || topology.DeviceID(id) != f.overloaded && f.strained == 0}, 0
+		r, probes := api.TaskResult{Merged: 32, Sized: true, Vouched: len(task.Count) == 0 || topology.DeviceID(id) != f.overloaded && f.strained == 0}, 0
 		for _, b := range task.Send {
 			if f.onBurst != nil {
 				f.onBurst()
@@ -274,6 +274,10 @@ func (f *fabric) Run(_ context.Context, tasks map[string]*api.Task, _ time.Durat
 }
 
 func (f *fabric) verify(link topology.LinkID) api.Verification {
+	return Cable(context.Background(), f.fleet(), link, f.harmed, f.random)
+}
+
+func (f *fabric) fleet() *Fleet {
 	fleet := &Fleet{Agents: f, Topology: f.Topology, Ports: rotation.Ports{First: api.DefaultPort}, Spare: map[topology.DeviceID]float64{}, Background: 5 * f.background}
 	fleet.Faulty, fleet.Congested, fleet.Slow = map[topology.LinkID]bool{}, map[topology.LinkID]bool{}, map[topology.LinkID]bool{}
 	fleet.Suspected, fleet.MTU, fleet.SmallMTUs = map[topology.LinkID]bool{}, 9000, f.mtus
@@ -287,7 +291,7 @@ func (f *fabric) verify(link topology.LinkID) api.Verification {
 			fleet.Spare[topology.DeviceID(id)] = f.spare
 		}
 	}
-	return Cable(context.Background(), fleet, link, f.harmed, f.random)
+	return fleet
 }
 
 // neighbour returns another link on some of the paths that cross a link.

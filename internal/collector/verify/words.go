@@ -23,6 +23,30 @@ func counts(r api.LinkTest) string {
 
 func rate(r float64) string { return strings.Replace(fmt.Sprintf("%.1e", r), "e-0", "e-", 1) }
 
+// trafficLimit has a default, so it holds even where nobody has set the flag.
+const trafficLimit = "the limit on each host's traffic, which --max-mbit can raise,"
+
+// tooFew describes a result whose bound is too high for a clean link.
+func (t *test) tooFew(r api.LinkTest) string {
+	const meaningless = 0.5
+	text := counts(r) + ", which shows nothing"
+	if r.LossRateHigh < meaningless {
+		text = counts(r) + ", which shows only that it loses under " + rate(r.LossRateHigh)
+	}
+	return text + t.whyFew()
+}
+
+// whyFew ends a sentence that says that there are too few probes.
+func (t *test) whyFew() string {
+	switch {
+	case t.starved:
+		return ": the hosts sent far fewer probes than they were asked to, as when they are short of CPU"
+	case t.limited || t.capped:
+		return ": " + trafficLimit + " leaves too few probes"
+	}
+	return ""
+}
+
 // whyNone says why no flow was traced across a direction.
 func (t *test) whyNone(d *direction) string {
 	ends := t.Topology.Links[d.link]

@@ -41,7 +41,8 @@ func (q *question) bearing(f *api.Finding) (surest api.Bearing) {
 func onlySpell(f *api.Finding, i int) *api.Finding {
 	spell, part := f.Spells[i], *f
 	from, until := spell.From.Sub(f.From), spell.Until.Sub(f.From)
-	part.Started, part.LastSeen, part.Hits, part.Timeline = f.Started.Add(from), f.Started.Add(until), spell.Hits, nil
+	part.Started, part.LastSeen, part.Hits = f.Started.Add(from), f.Started.Add(until), spell.Hits
+	part.Timeline, part.Spells = nil, nil
 	for _, bar := range f.Timeline {
 		if bar.OffsetMS >= from.Milliseconds() && bar.OffsetMS <= until.Milliseconds() {
 			part.Timeline = append(part.Timeline, api.Moment{OffsetMS: bar.OffsetMS - from.Milliseconds(), Harmed: bar.Harmed})
@@ -75,8 +76,14 @@ func (q *question) spellBearing(f *api.Finding) api.Bearing {
 		unsaved := blur + moment(api.CloseAfter.Seconds())*second + min((seen.until-seen.from)/8, mostBlur)
 		seen.until, possible.until = max(seen.until, min(q.book.Judged, seen.until+unsaved)), max(possible.until, q.sought.until)
 	}
-	if f.State == api.Withdrawn || !possible.meets(q.sought) {
+	if f.State == api.Withdrawn {
 		return ""
+	}
+	if !possible.meets(q.sought) {
+		if place := q.place(f, q.sought); place == "" || place == api.OnHost || !q.mayHaveBeenHidden(f, possible) {
+			return ""
+		}
+		return api.Perhaps
 	}
 	switch place := q.place(f, possible.within(q.sought)); {
 	case seen.meets(q.sought) && !lulled(f, q.sought, blur) || place == "":

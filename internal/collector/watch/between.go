@@ -14,7 +14,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
@@ -45,7 +45,7 @@ type Question struct {
 	Wall     time.Time
 	Topology *topology.Topology // in use
 	Digest   string             // of that
-	Uses     []locate.Use       // of its links, if they are known
+	Uses     []seam.Use         // of its links, if they are known
 }
 
 // question is one that is being answered.
@@ -62,6 +62,7 @@ type question struct {
 	former former
 	gaps   map[gapOf][]span
 	floor  float64
+	edges  edges
 }
 
 // Answer reads the history and the findings.
@@ -71,6 +72,7 @@ func (asked Question) Answer(tx *kv.Tx) (*api.Between, error) {
 		return nil, err
 	}
 	q := &question{Question: asked, book: b, gaps: map[gapOf][]span{}}
+	q.edges = edges{tx: tx, on: map[moment][]*api.Finding{}}
 	if err := q.nameHosts(); err != nil {
 		return nil, err
 	}
@@ -344,7 +346,7 @@ func (q *question) readFindings(tx *kv.Tx, answer *api.Between) (map[api.Bearing
 		}
 	}
 	slices.SortFunc(answer.Findings, func(a, b api.Relevant) int { return cmp.Or(a.Started.Compare(b.Started), cmp.Compare(a.ID, b.ID)) })
-	return counts, nil
+	return counts, q.edges.err
 }
 
 func verdict(answer *api.Between, counts map[api.Bearing]int) (api.Outcome, string) {

@@ -8,8 +8,8 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
-	"dropsight/internal/locate"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/seam"
 )
 
 func (r *rig) instant(seconds float64) api.Instant { return r.Now.Add(at(seconds).Sub(r.Wall)) }
@@ -18,7 +18,7 @@ func TestALinkIsWatchedOnlyAsFarAsTracesShow(t *testing.T) {
 	r := newRig(t, leafSpine())
 	id, _ := r.Topology.Find(link("leaf1", "s1"))
 	r.runTo(100)
-	r.Lapses = []locate.Lapse{{Link: id, Interval: interval.Of(r.instant(50), r.instant(58))}}
+	r.Lapses = []seam.Lapse{{Link: id, Interval: interval.Of(r.instant(50), r.instant(58))}}
 	r.runTo(104)
 	if written := r.runTo(124); written > 10*len(r.note(markNote)) {
 		t.Errorf("a lapse that is recorded already took %d bytes more", written)
@@ -27,7 +27,7 @@ func TestALinkIsWatchedOnlyAsFarAsTracesShow(t *testing.T) {
 	r.runTo(200)
 	r.want("a1 a2", 40, 70, "unknown; leaf1:s1 -> s1:leaf1 no_probes 50-58")
 
-	r.uses = make([]locate.Use, len(r.Topology.Links))
+	r.uses = make([]seam.Use, len(r.Topology.Links))
 	for i := range r.uses {
 		r.uses[i].Shown = math.MaxInt64
 	}
@@ -43,13 +43,13 @@ func TestALinkThatTracesNeverShowIsNotAwaited(t *testing.T) {
 	r := newRig(t, leafSpine())
 	id, _ := r.Topology.Find(link("leaf1", "s1"))
 	r.runTo(100)
-	r.Lapses = []locate.Lapse{{Link: id, Interval: interval.Of(r.instant(50), r.Now), Unshown: true, Open: true}}
+	r.Lapses = []seam.Lapse{{Link: id, Interval: interval.Of(r.instant(50), r.Now), Unshown: true, Open: true}}
 	r.runTo(104)
 	if written := r.runTo(124); written > 10*len(r.note(markNote)) {
 		t.Errorf("a lapse that goes on took %d bytes more", written)
 	}
 	r.runTo(200)
-	r.uses = slices.Repeat([]locate.Use{{Shown: math.MaxInt64}}, len(r.Topology.Links))
+	r.uses = slices.Repeat([]seam.Use{{Shown: math.MaxInt64}}, len(r.Topology.Links))
 	r.uses[id].Shown = r.instant(50)
 	if a := r.want("a1 a2", 60, 180, "unknown; leaf1:s1 -> s1:leaf1 no_trace 60-180"); a.Pending {
 		t.Error("it is pending")
@@ -133,7 +133,7 @@ func TestALinkOfASwitchThatStopsAnsweringIsNotSaidToLackProbes(t *testing.T) {
 	r := newRig(t, leafSpine())
 	id, _ := r.Topology.Find(link("leaf1", "s1"))
 	r.runTo(100)
-	r.Lapses = []locate.Lapse{{Link: id, Interval: interval.Of(r.instant(50), r.Now), Hushed: true, Open: true}}
+	r.Lapses = []seam.Lapse{{Link: id, Interval: interval.Of(r.instant(50), r.Now), Hushed: true, Open: true}}
 	r.rates[link("leaf1", "s1")] = 0
 	r.runTo(200)
 	r.want("a1 a2", 60, 180, "unknown; leaf1:s1 -> s1:leaf1 no_trace 60-180")

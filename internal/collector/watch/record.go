@@ -73,6 +73,8 @@ const (
 	upToSize  kind = 6 // the value is the IP length of full-size probes
 	// hostUpToSize says that a host's probes were shorter. See hostMTU for the value.
 	hostUpToSize kind = 7
+	// inECTClasses is as inClasses, for those that were ECN-capable. There is no such record if none was.
+	inECTClasses kind = 8
 
 	// The reasons why something was not watched.
 	paused     kind = 16

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"dropsight/internal/api"
-	"dropsight/internal/locate"
 	"dropsight/internal/locate/interval"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
@@ -45,9 +45,10 @@ type Look struct {
 	Vouched *Vouching
 
 	Port    func(topology.LinkID) api.FabricPort // only its rates, and whether it is unwatched
-	Lapses  []locate.Lapse
+	Lapses  []seam.Lapse
 	Began   api.Instant // when this leader began to follow the traces
 	Classes []int       // the DSCP values that are probed
+	ECT     []int       // those of them that are ECN-capable
 	MTU     int
 	Target  float64
 	FloorAt func(rate float64) float64

@@ -10,7 +10,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
 
@@ -42,7 +42,7 @@ type rig struct {
 	db       *kv.DB
 	unsaved  map[string][]byte
 	recorder *Recorder
-	uses     []locate.Use
+	uses     []seam.Use
 	down     map[string]string    // hosts, with their states
 	rates    map[api.Link]float64 // of those that do not get the target
 }

@@ -11,16 +11,31 @@ import (
 const probes subject = 2
 
 func (r *Recorder) observeTraffic(l *Look, slice span) {
-	var classes uint64
-	for _, dscp := range l.Classes {
-		classes |= 1 << dscp
+	r.observe(fact{probes, inClasses, classBits(l.Classes)}, slice)
+	if len(l.ECT) > 0 {
+		r.observe(fact{probes, inECTClasses, classBits(l.ECT)}, slice)
 	}
-	r.observe(fact{probes, inClasses, classes}, slice)
 	r.observe(fact{probes, upToSize, uint64(l.MTU)}, slice)
 	for host, mtu := range l.SmallMTUs {
 		value := hostMTU(subjectOf(l.Topology.Devices[host].Name), uint16(mtu))
 		r.observe(fact{probes, hostUpToSize, value}, span{slice.from, r.wall(l.Now)})
 	}
+}
+
+func classBits(classes []int) (bits uint64) {
+	for _, dscp := range classes {
+		bits |= 1 << dscp
+	}
+	return bits
+}
+
+func classesOf(bits uint64) (classes []int) {
+	for dscp := range 64 {
+		if bits&(1<<dscp) != 0 {
+			classes = append(classes, dscp)
+		}
+	}
+	return classes
 }
 
 // hostMTU returns the value of a hostUpToSize record. The host is not its subject, which version 0.5 would take for a gap.
@@ -41,7 +56,8 @@ func (q *question) limitsPair(r record) bool {
 // traffic returns what was probed in all of the span that the history has.
 func (q *question) traffic() *api.ProbedTraffic {
 	classes, mtu := uint64(math.MaxUint64), math.MaxInt
-	var complete, described []span
+	alwaysECT, everECT := uint64(math.MaxUint64), uint64(0)
+	var complete, described, withECT []span
 	// A leader with new flags records up to lag and bridge of its predecessor's time as its own.
 	earlier := span{q.span.from - moment((lag + bridge).Microseconds()), q.span.until}
 	q.book.each(ofHosts, earlier, func(r record) {
@@ -51,6 +67,8 @@ func (q *question) traffic() *api.ProbedTraffic {
 		case inClasses:
 			classes &= r.value
 			described = append(described, r.span)
+		case inECTClasses:
+			alwaysECT, everECT, withECT = alwaysECT&r.value, everECT|r.value, append(withECT, r.span)
 		case upToSize:
 			mtu = min(mtu, int(r.value))
 		case hostUpToSize:
@@ -67,11 +85,11 @@ func (q *question) traffic() *api.ProbedTraffic {
 	if !known {
 		return api.Probed(nil, 0)
 	}
-	var list []int
-	for dscp := range 64 {
-		if classes&(1<<dscp) != 0 {
-			list = append(list, dscp)
+	for _, s := range described {
+		if len(holes(merged(withECT, blink), s.within(earlier))) > 0 {
+			alwaysECT = 0
 		}
 	}
-	return api.Probed(list, mtu)
+	classes &^= everECT &^ alwaysECT // such a class was probed in neither way throughout
+	return api.Probed(classesOf(classes), mtu, classesOf(classes&everECT)...)
 }

@@ -41,7 +41,11 @@ type fleet struct {
 	down     bool               // refuses connections
 	hung     bool               // never answers
 	calls    int
+	// routes answers the paths that a test adds.
+	routes routes
 }
+
+type routes map[string]func(query url.Values, body []byte) (any, error)
 
 func newFleet(t testing.TB, clusters, pods, racks, hosts, ecmp, aggUplinks int) *fleet {
 	repeat := slices.Repeat([][]int{slices.Repeat([]int{hosts}, racks)}, pods)
@@ -133,6 +137,9 @@ func (f *fleet) Do(ctx context.Context, method, path string, in, out any) error 
 func (f *fleet) answer(u *url.URL, body []byte) (any, error) {
 	for i := range f.findings {
 		f.findings[i].Severity, f.findings[i].Revision = f.findings[i].Graded(), uint64(i+1)
+	}
+	if route := f.routes[u.Path]; route != nil {
+		return route(u.Query(), body)
 	}
 	inForce := slices.DeleteFunc(slices.Clone(f.mutes), func(m api.Mute) bool { return m.Lifted != nil })
 	switch query := u.Query(); u.Path {

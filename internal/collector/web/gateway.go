@@ -76,8 +76,10 @@ func (g *Gateway) handler() http.Handler {
 	// Only what the page needs: the token is worth less than the credentials.
 	for _, route := range []string{
 		"GET " + api.PathOverview, "GET " + api.PathFabric, "GET " + api.PathLoss, "GET " + api.PathCoverage, "GET " + api.PathLatency,
+		"GET " + api.PathObservedTopology,
 		"GET " + api.PathFindings, "GET " + api.PathFindings + "/{id}", "GET " + api.PathMutes, "GET " + api.PathBetween,
 		"POST " + api.PathFindings + "/{id}/ack", "POST " + api.PathMutes, "POST " + api.PathVerify,
+		"POST " + api.PathVerifyBatch, "POST " + api.PathAcks, "GET " + api.PathImpact, "GET " + api.PathFlow, "GET " + api.PathReview,
 	} {
 		mux.Handle(route, g.withToken(g.forward))
 	}

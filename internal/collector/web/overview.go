@@ -60,5 +60,9 @@ func Summarize(
 			o.Silenced = append(o.Silenced, f.ID)
 		}
 	}
+	o.Ranking = []api.Urgency{}
+	for _, r := range api.Rank(slices.Concat(o.Open, o.Missed), mutes, now) {
+		o.Ranking = append(o.Ranking, api.Urgency{ID: r.ID, Taken: r.Taken, Mark: r.Mark})
+	}
 	return o
 }

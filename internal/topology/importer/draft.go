@@ -21,6 +21,7 @@ type draft struct {
 	clues     []clue
 	images    map[string][]string // the devices that run each
 	aliases   []alias
+	portIDs   map[topology.Row]string // of the sightings whose far port goes by its description
 	netbox    netbox
 	panels    panels
 	chassis   map[string]string   // the device of each LLDP chassis id
@@ -33,7 +34,8 @@ type draft struct {
 
 func newDraft() *draft {
 	return &draft{
-		images: map[string][]string{}, verbatim: map[string]bool{}, chassis: map[string]string{}, described: map[string]string{},
+		portIDs: map[topology.Row]string{},
+		images:  map[string][]string{}, verbatim: map[string]bool{}, chassis: map[string]string{}, described: map[string]string{},
 		named: map[string][]string{}, ids: map[string][]string{}, panels: panels{map[end]position{}, map[end][]position{}, map[plug]string{}},
 	}
 }

@@ -1,5 +1,5 @@
 // Package importer makes a topology from the files of other tools:
-// PTM DOT, containerlab YAML, lldpd json0, SONiC's config_db.json and NetBox's cable export.
+// PTM DOT, containerlab YAML, LLDP from lldpd and switches, SONiC's config_db.json and NetBox's cable export.
 package importer
 
 import (
@@ -7,11 +7,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
+	"dropsight/internal/api"
 	"dropsight/internal/topology"
 )
 
@@ -23,27 +25,30 @@ type Options struct {
 	Format  string         // one of Formats; by default each file's extension and contents say
 	Hosts   *regexp.Regexp // matches the names of hosts, and makes all other devices switches
 	Exclude *regexp.Regexp // matches the devices, or the DEVICE:PORT, to leave out
+	Labels  api.Labels     // if not nil, it is given the extra columns of the CSV files
 }
 
 // Import merges files into one topology. The notes tell the user what it guessed, left out and still lacks.
 func Import(files []string, readFile func(string) ([]byte, error), o Options) (t *topology.Topology, notes []string, err error) {
 	d := newDraft()
+	var unread []error
 	for _, d.file = range files {
-		data, err := readFile(d.file)
-		if err != nil {
-			return nil, nil, err
-		}
 		before := d.size()
-		if err := d.read(data, o.Format); err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", d.file, err)
-		}
-		if d.size() == before {
+		if data, err := readFile(d.file); err != nil {
+			unread = append(unread, err)
+		} else if err := d.read(data, o); err != nil {
+			unread = append(unread, fmt.Errorf("%s: %w", d.file, err))
+		} else if d.size() == before {
 			d.note("no cables or addresses in %s", d.file)
 		}
+	}
+	if unread != nil {
+		return nil, nil, errors.Join(unread...)
 	}
 	if err := d.addNetBox(o.Hosts); err != nil {
 		return nil, nil, err
 	}
+	d.dropSharedDescriptions()
 	d.settleNames()
 	d.exclude(o.Exclude)
 	if err := d.passPanels(); err != nil {
@@ -66,12 +71,12 @@ func Import(files []string, readFile func(string) ([]byte, error), o Options) (t
 	return t, d.notes(), nil
 }
 
-func (d *draft) read(data []byte, format string) error {
+func (d *draft) read(data []byte, o Options) error {
 	text, err := topology.Text(data)
 	if err != nil {
 		return err
 	}
-	switch strings.ToLower(cmp.Or(format, strings.TrimPrefix(filepath.Ext(d.file), "."))) {
+	switch strings.ToLower(cmp.Or(o.Format, strings.TrimPrefix(filepath.Ext(d.file), "."))) {
 	case "dot", "gv":
 		return d.readDOT(text)
 	case "containerlab", "yml", "yaml":
@@ -88,12 +93,12 @@ func (d *draft) read(data []byte, format string) error {
 	case "netbox":
 		return d.readNetBox(text)
 	case "csv", "tsv":
-		return d.readCSV(text)
+		return d.readCSV(text, o.Labels)
 	}
 	return errors.New("unknown format; give --format " + Formats)
 }
 
-func (d *draft) readCSV(text []byte) error {
+func (d *draft) readCSV(text []byte, labels api.Labels) error {
 	if err := d.readNetBox(text); !errors.Is(err, errNotNetBox) {
 		return err
 	}
@@ -107,7 +112,14 @@ func (d *draft) readCSV(text []byte) error {
 			d.rows = append(d.rows, reverse(r))
 		}
 	}
-	d.verbatim[d.file] = true
+	if d.verbatim[d.file] = true; err != nil || labels == nil {
+		return err
+	}
+	more, err := topology.ParseLabels(text)
+	for column, values := range more {
+		maps.Copy(values, labels[column]) // the first file's value stays
+		labels[column] = values
+	}
 	return err
 }
 

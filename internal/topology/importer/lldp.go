@@ -58,6 +58,7 @@ func first[T any](list []T) (item T) {
 func (d *draft) readLLDP(text []byte) error {
 	var all lldpOutput
 	var interfaces []ipInterface
+	onSwitch := false
 	for stream := json.NewDecoder(bytes.NewReader(text)); ; {
 		var value json.RawMessage
 		err := stream.Decode(&value)
@@ -67,16 +68,23 @@ func (d *draft) readLLDP(text []byte) error {
 		if bytes.HasPrefix(value, []byte("[")) {
 			err = json.Unmarshal(value, &interfaces)
 		} else if err == nil {
-			var part lldpOutput
+			var part struct {
+				lldpOutput
+				switchOutput
+			}
 			err = json.Unmarshal(value, &part)
+			if neighbours, ok := part.neighbours(); ok {
+				onSwitch, part.LLDP = true, []struct{ Interface []lldpNeighbour }{{neighbours}}
+			}
 			all.Local, all.LLDP = append(all.Local, part.Local...), append(all.LLDP, part.LLDP...)
 		}
 		if err != nil {
-			return fmt.Errorf("not the output of `lldpcli -f json0`: %w", err)
+			return fmt.Errorf("not the output of `lldpcli -f json0`, or a switch's LLDP neighbours in JSON: %w", err)
 		}
 	}
 	if len(all.LLDP) != 1 {
-		return errors.New("want the output of `lldpcli -f json0 show neighbors` from one device, or SONiC's config_db.json")
+		return errors.New("want the output of `lldpcli -f json0 show neighbors` from one device, or SONiC's config_db.json, " +
+			"or `show lldp neighbors detail` in JSON from EOS, NX-OS or Junos")
 	}
 
 	local := first(first(all.Local).Chassis)
@@ -87,7 +95,9 @@ func (d *draft) readLLDP(text []byte) error {
 	if id := first(local.ID).Value; id != "" {
 		d.chassis[key(id)] = self
 	}
-	d.addChassis(self, local)
+	if d.addChassis(self, local); onSwitch {
+		d.addClue(self, topology.RoleSwitch, platform)
+	}
 	cabled := map[string]bool{}
 	for _, n := range all.LLDP[0].Interface {
 		chassis := first(n.Chassis)
@@ -95,7 +105,11 @@ func (d *draft) readLLDP(text []byte) error {
 		if peer == "" || n.peerPort() == "" {
 			return fmt.Errorf("the neighbour on %s has no chassis or port id", n.Name)
 		}
-		d.sightings = append(d.sightings, d.cable(end{self, n.Name}, end{peer, n.peerPort()}, 0))
+		seen := d.cable(end{self, n.Name}, end{peer, n.peerPort()}, 0)
+		d.sightings = append(d.sightings, seen)
+		if id := first(first(n.Port).ID).Value; id != "" && id != seen.PeerPort {
+			d.portIDs[seen] = id
+		}
 		d.addChassis(peer, chassis)
 		cabled[n.Name] = true
 	}
@@ -110,6 +124,24 @@ func (n lldpNeighbour) peerPort() string {
 		return cmp.Or(description, id.Value)
 	}
 	return id.Value
+}
+
+// dropSharedDescriptions names a port by its id where another port of its device has the same description.
+func (d *draft) dropSharedDescriptions() {
+	lastID, shared := map[end]string{}, map[end]bool{}
+	for r, id := range d.portIDs {
+		port := far(r).key()
+		if other, seen := lastID[port]; seen && other != id {
+			shared[port] = true
+		}
+		lastID[port] = id
+	}
+	for i, r := range d.sightings {
+		if id, described := d.portIDs[r]; described && shared[far(r).key()] {
+			d.sightings[i].PeerPort = id
+			d.note("named ports by their LLDP ids, because several share a description: %s", far(r).String())
+		}
+	}
 }
 
 // addChassis takes no capability but Station for a clue: a server that runs containers says Bridge and Router too.

@@ -77,8 +77,8 @@ func newReader(text *rows, comma rune) *csv.Reader {
 	return r
 }
 
-// columnName reads "Peer Device" as "peer_device".
-func columnName(cell string) string {
+// ColumnName reads "Peer Device" as "peer_device".
+func ColumnName(cell string) string {
 	if name, _, commented := strings.Cut(cell, " # "); commented && strings.TrimSpace(name) != "" {
 		cell = name
 	}
@@ -101,7 +101,7 @@ func Find(text []byte, columns []string, optional ...string) (*Table, error) {
 		for _, comma := range ",;\t|" {
 			names, _ := newReader(&rows{text: line}, comma).Read() // a title need not be CSV
 			for i := range names {
-				names[i] = columnName(names[i])
+				names[i] = ColumnName(names[i])
 			}
 			t := &Table{line: n, comma: comma, names: names, body: text}
 			var missing []string
@@ -137,6 +137,16 @@ func Find(text []byte, columns []string, optional ...string) (*Table, error) {
 		return hashed, nil
 	}
 	return nil, problem
+}
+
+// AddOtherColumns has records hold up to so many of the header's other columns too, and returns their names.
+func (t *Table) AddOtherColumns(most int) (names []string) {
+	for place, name := range t.names {
+		if name != "" && len(names) < most && !slices.Contains(t.places, place) && !slices.Contains(names, name) {
+			t.places, names = append(t.places, place), append(names, name)
+		}
+	}
+	return names
 }
 
 func isComment(line []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(line), []byte("#")) }
@@ -178,7 +188,7 @@ func (t *Table) Each(take func(Record) error) error {
 		for i, place := range t.places {
 			if record.Cells[i] = ""; place >= 0 && place < len(cells) {
 				record.Cells[i] = strings.TrimSpace(cells[place])
-				header = header && columnName(cells[place]) == t.names[place]
+				header = header && ColumnName(cells[place]) == t.names[place]
 			}
 			blank = blank && record.Cells[i] == ""
 		}

@@ -1,5 +1,5 @@
 // What an operator can save: an acknowledgement, a silence, and the lifting of one.
-import { request } from './api.js';
+import { Refusal, request } from './api.js';
 import { ask, field } from './dialog.js';
 import { h, name } from './dom.js';
 import { harm, subject } from './finding.js';
@@ -20,6 +20,32 @@ export const acknowledgeButton = (f, session) => askButton('Acknowledge', sessio
   fields: h('p', {}, subject(f), h('br'), `${harm(f)}, finding `, name(f.id)),
   submit: ({ by, note }) => request(`findings/${encodeURIComponent(f.id)}/ack`, { body: { by, note, at: new Date(now()) } }),
 }), true);
+
+// The most findings that one request takes.
+const mostAcks = 500;
+
+async function acknowledgeChosen({ by, note, ...boxes }) {
+  const ids = Object.values(boxes);
+  if (!ids.length) throw new Refusal(400, 'choose at least one finding');
+  while (ids.length) await request('findings/ack', { body: { findings: ids.splice(0, mostAcks), by, note } });
+}
+
+const choice = (f, i) => h('label', {},
+  h('input', { type: 'checkbox', name: `finding-${i}`, value: f.id, checked: true }), h('span', {}, subject(f), ` ${harm(f)}`));
+
+function chooseAll({ target }) {
+  for (const box of target.form.querySelectorAll('.choices input')) box.checked = target.checked;
+}
+
+// The dialog lists the findings as they were when it opened, so one that comes meanwhile is not taken unseen.
+export const acknowledgeTogetherButton = (findings, session) => askButton('Acknowledge together', session, () => ({
+  hint: 'Tells others that you have these, and stops their alerts from paging again.',
+  fields: [
+    h('label', { class: 'all' }, h('input', { type: 'checkbox', checked: true, onclick: chooseAll }), `All ${findings.length}`),
+    h('div', { class: 'choices' }, findings.map(choice)),
+  ],
+  submit: acknowledgeChosen,
+}));
 
 // A target is { device, port }, where no port means the whole device.
 export const targetText = ({ device, port }) => (port ? `${device}:${port}` : device);

@@ -3,7 +3,8 @@ import { allFlips } from './charts/flips.js';
 import { showDialog } from './dialog.js';
 import { h, note } from './dom.js';
 import {
-  acknowledgementsOf, flipText, harm, href, linksOf, linkText, rangeText, remark, sizeText, subjectText, tupleText, wordsOf,
+  acknowledgementsOf, flipText, harm, href, linksOf, linkText, peakText, rangeText, remark, sizeText, subjectText,
+  tupleText, wordsOf,
 } from './finding.js';
 import { percent, plural, utc } from './format.js';
 import { caveat } from './standing.js';
@@ -39,8 +40,10 @@ export function ticket(f, around) {
     witness && `No earlier than ${utc(witness.onset_earliest, 3)} UTC (99%)`,
     f.harmed > 0 && `Harmed ${plural(f.harmed, 'probe')}`,
     rangeText(f) && `95% range of the ${wordsOf(f).share.toLowerCase()}: ${rangeText(f)}`,
+    peakText(f) && `${wordsOf(f).share} at its peak: ${peakText(f)}`,
     f.classes?.length > 0 && `DSCP ${f.classes.join(', ')}`,
     f.why,
+    f.drain && `Drain: ${f.drain.safety}, as ${f.drain.summary}`,
     acknowledgementsOf(f).map((ack) => `Acknowledged ${remark(ack)}`),
     !f.link && list('Links', linksOf(f), (l) => linkText(l)),
     list('Unreachable', f.unreachable, (r) => `${r.from} → ${r.to}`),

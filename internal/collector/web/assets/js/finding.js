@@ -42,6 +42,7 @@ const causes = {
   clock_jump: 'The wall clock was stepped',
   overload: 'The host dropped arriving packets',
   send_drops: 'The host dropped packets on the way out',
+  doubtful_loss: 'Either the host or the network dropped packets',
   interface_down: 'An interface of the host was down',
   small_mtu: 'The host’s MTU is below the fleet’s',
   disk_full: 'The agent cannot write to its disk',
@@ -63,6 +64,7 @@ export function subject(f) {
   if (isCable(f)) return linkLine(links[0], '↔');
   if (f.link) return linkLine(f.link);
   if (links.length === 1) return ['Suspected: ', linkLine(links[0])];
+  if (links.length === 2) return ['One of 2: ', linkLine(links[0]), ' or ', linkLine(links[1])];
   if (links.length) return [`One of ${links.length}: `, linkLine(links[0]), ', …'];
   const ends = f.unreachable?.[0] ?? (f.tuples?.length && { from: f.tuples[0].src, to: f.tuples[0].dst });
   return ends ? ['Somewhere from ', name(ends.from), ' to ', name(ends.to)] : 'Not located';
@@ -104,6 +106,7 @@ export const wordsOf = (f) => ({
 }[f.kind] ?? { harmed: 'Lost', share: 'Loss' });
 
 // Agents report only a sample of late probes, so their share is not known.
+export const peakText = (f) => f.kind !== 'delay' && f.loss_rate_peak > 0 && percent(f.loss_rate_peak);
 export const rangeText = (f) => f.kind !== 'delay' && f.loss_rate_high > 0 && `${percent(f.loss_rate_low)} to ${percent(f.loss_rate_high)}`;
 
 export const sizeText = (s) => `${count(s.min_bytes)}${s.max_bytes > s.min_bytes ? ` to ${count(s.max_bytes)}` : ''} bytes`;

@@ -9,11 +9,12 @@ const key = (f) => f.id;
 const open = (f) => h('a', { href: href(f), class: 'row-link', draggable: 'false' }, subject(f));
 
 // The numbers, which go on from first, are those of the fabric picture.
-export const faultTable = (faults, around, first) =>
+export const faultTable = (faults, around, first, limit = Infinity) =>
   table(['', 'Link, in the direction of travel', 'Harm', 'Began', 'Last seen', ''], faults, (f, i) => [
-    h('span', { class: `badge ${tone(f)} ${f.state}` }, first + i), open(f), h('b', { class: `harm ${tone(f)}` }, harm(f)),
+    h('span', { class: `badge ${tone(f)} ${f.state}` }, first + i), open(f),
+    [h('b', { class: `harm ${tone(f)}` }, harm(f)), f.mark && [' ', h('b', { class: `mark ${tone(f)}` }, f.mark)]],
     ago(f.started), lastSeen(f), tags(f, around),
-  ], { key, limit: 300 });
+  ], { key, limit });
 
 export const troubleTable = (findings, around) =>
   table(['Where', 'Trouble', 'Began', ''], findings, (f) => [open(f), harm(f), ago(f.started), tags(f, around)], { key, limit: Infinity });

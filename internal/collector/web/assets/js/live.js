@@ -42,7 +42,9 @@ export function refresh() {
 }
 
 // The fabric is read for its shape alone, which seldom changes. Rates come from the coverage.
-export const fabric = () => latest('fabric', 300000);
+// One without links between switches may be about to give way to the cabling that traces find.
+const trunked = (shape) => shape?.devices?.some((d) => d.tier > 1);
+export const fabric = () => latest('fabric', trunked(entries.get('fabric')?.value) ? 300000 : 15000);
 
 export const coverage = () => latest('coverage', 5000);
 

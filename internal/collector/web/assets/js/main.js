@@ -13,12 +13,16 @@ import { historyView } from './views/history.js';
 import { hostsView } from './views/hosts.js';
 import { linkView } from './views/link.js';
 import { nowView } from './views/now.js';
+import { pathView } from './views/path.js';
 import { latencyView, lossView } from './views/racks.js';
+import { reviewView } from './views/review.js';
 import { silencesView } from './views/silences.js';
+import { verifyView } from './views/verify.js';
 
 const views = new Map(Object.entries({
   findings: findingView, link: linkView, history: historyView, loss: lossView, latency: latencyView,
-  between: betweenView, hosts: hostsView, coverage: coverageView, silences: silencesView,
+  between: betweenView, path: pathView, review: reviewView, verify: verifyView,
+  hosts: hostsView, coverage: coverageView, silences: silencesView,
 }));
 const main = document.querySelector('main');
 let view;

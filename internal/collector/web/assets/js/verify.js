@@ -9,6 +9,8 @@ import { refresh } from './live.js';
 import { isOutdated, testTag } from './standing.js';
 
 const shownInFull = 4;
+// A test may wait in a queue, and takes minutes under a low limit on traffic.
+export const testWait = 30 * 60000;
 
 const identity = (test) => `${Date.parse(test.at)} ${test.directions?.[0] && linkText(test.directions[0].link)}`;
 
@@ -21,7 +23,7 @@ const result = (test, i) => h('div', { class: 'test', 'data-key': identity(test)
 function results(tests, busy, problem) {
   const distinct = [...new Map(tests.map((test) => [identity(test), test])).values()].sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
   return (distinct.length > 0 || busy || problem) && card('Tests', 'Bursts of probes that were traced across the link.',
-    busy && note('Testing…'), problem && h('p', { class: 'problem', role: 'alert' }, `No result: ${problem}`), distinct.map(result));
+    busy && note('Testing… Under a low limit on traffic, this takes minutes.'), problem && h('p', { class: 'problem', role: 'alert' }, `No result: ${problem}`), distinct.map(result));
 }
 
 // target is { finding } or { device, port }. show takes the saved tests, and the findings whose harm may have followed them.
@@ -35,7 +37,7 @@ export function verifier(target) {
     [busy, problem] = [true, ''];
     refresh();
     try {
-      fresh.push(...JSON.parse(await request('verify', { body: { ...target, by: userName(session) }, timeout: 60000 })));
+      fresh.push(...JSON.parse(await request('verify', { body: { ...target, by: userName(session) }, timeout: testWait })));
     } catch (error) {
       problem = error.message;
     }

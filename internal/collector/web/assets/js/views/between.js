@@ -6,11 +6,11 @@ import { count, minuteEnd, minuteStart, utc } from '../format.js';
 import { latest, refresh } from '../live.js';
 import { surroundings, tags, withLaterHarm } from '../standing.js';
 
-const outcomes = { clean: ['good', 'Clean'], harmed: ['loss', 'Harmed'] };
+export const outcomeOf = (outcome) => ({ clean: ['good', 'Clean'], harmed: ['loss', 'Harmed'] }[outcome] ?? ['warn', 'Cannot say']);
 
 const bearings = { harmed: ['on a path', 'loss'], maybe: ['perhaps on a path', 'warn'], host: ['about a host', ''] };
 
-const findings = (list, around) => list.length > 0 && card('Findings', null, table(['Where', 'What', 'Bearing', 'Began (UTC)', 'Last seen', ''], list, (f) => [
+export const relevantCard = (list, around) => list.length > 0 && card('Findings', null, table(['Where', 'What', 'Bearing', 'Began (UTC)', 'Last seen', ''], list, (f) => [
   h('a', { href: href(f), class: 'row-link', draggable: 'false' }, subject(f)), harm(f), tag(...bearings[f.bearing] ?? [f.bearing]),
   utc(f.started), utc(f.last_seen), tags(f, around),
 ], { key: (f) => f.id, limit: Infinity }));
@@ -23,13 +23,13 @@ function answer(asked, reply, problem, around) {
   if (!asked) return note('Give two hosts, by name or address.');
   if (problem) return h('p', { class: 'notice', role: 'alert' }, `No answer: ${problem}`);
   if (!reply) return note('Loading…');
-  const [tone, word] = outcomes[reply.outcome] ?? ['warn', 'Cannot say'];
+  const [tone, word] = outcomeOf(reply.outcome);
   return [
     h('section', { class: `verdict ${tone}` }, h('div', {},
       h('h1', {}, `${word}: ${reply.a} ↔ ${reply.b}`),
       h('p', {}, `From ${utc(reply.since)} to ${utc(reply.until)} UTC. ${reply.summary}`, reply.pending && ' This answer will update itself.'),
       reply.traffic && reply.outcome !== 'harmed' && h('p', {}, reply.traffic.summary))),
-    findings(reply.findings ?? [], around), unwatched(reply.unwatched ?? []), reply.more && note('A list was cut short. The answer rests on all of it.'),
+    relevantCard(reply.findings ?? [], around), unwatched(reply.unwatched ?? []), reply.more && note('A list was cut short. The answer rests on all of it.'),
   ];
 }
 

@@ -1,4 +1,5 @@
 // The ports that get too few probes to keep the promise.
+import { observedCabling } from '../cabling.js';
 import { card, h, loaded, note, table, tag } from '../dom.js';
 import { linkAnchor, linkText } from '../finding.js';
 import { count, percent, plural } from '../format.js';
@@ -20,5 +21,10 @@ function ports({ target, total, thin, unwatched, ports: listed }) {
 
 export function coverageView() {
   const { node, show } = loaded('The coverage', ports);
-  return { node: h('div', { class: 'stack' }, node), update: () => show(coverage()) };
+  const cabling = observedCabling();
+  const update = () => {
+    show(coverage());
+    cabling.update();
+  };
+  return { node: h('div', { class: 'stack' }, node, cabling.node), update };
 }

@@ -8,10 +8,11 @@ import { timeline } from '../charts/timeline.js';
 import { copyButton, ticket } from '../copy.js';
 import { card, h, name, note, region, table, tag } from '../dom.js';
 import {
-  acknowledgementsOf, harm, isCable, isLinkFault, lastSeen, linkAnchor, linksOf, linkText, rangeText, remark,
+  acknowledgementsOf, harm, isCable, isLinkFault, lastSeen, linkAnchor, linksOf, linkText, peakText, rangeText, remark,
   sizeText, subject, tone, wordsOf,
 } from '../finding.js';
 import { ago, count, duration, percent, plural, utc } from '../format.js';
+import { impactCard } from '../impact.js';
 import { latest } from '../live.js';
 import { withLaterHarm, caveat, surroundings, tags } from '../standing.js';
 import { verifier } from '../verify.js';
@@ -45,8 +46,10 @@ function facts(f) {
     fact('Last seen', lastSeen(f)),
     fact('Lasted', duration(Date.parse(f.last_seen) - Date.parse(f.started))),
     rangeText(f) && fact(`${wordsOf(f).share}, 95% range`, rangeText(f)),
+    peakText(f) && fact(`${wordsOf(f).share} at its peak`, peakText(f)),
     f.harmed > 0 && fact('Harmed', `${plural(f.harmed, 'probe')}, in ${plural(f.hits ?? 0, 'hit')}`),
     f.classes?.length > 0 && fact('DSCP', f.classes.join(', ')),
+    linksOf(f).length > 0 && fact('Confirmed', f.confirmed ? 'Yes, by later probes on other five-tuples' : 'No'),
     fact('Finding', name(f.id)),
     acknowledgementsOf(f).map((ack) => fact('Acknowledged', ago(ack.at), ` ${remark(ack)}`)));
 }
@@ -79,10 +82,10 @@ const evidence = (f) => [
 
 export function findingView(_, escaped) {
   const id = new URLSearchParams(`id=${escaped}`).get('id'); // which, unlike decodeURIComponent, takes a bad escape as it is
-  const tests = verifier({ finding: id });
+  const [tests, impact] = [verifier({ finding: id }), impactCard({ finding: id })];
   const [top, rest, picture] = [region((...args) => hero(...args, tests)), region(evidence), fabricPicture()];
   const problem = region((error) => error && h('p', { class: 'notice' }, error));
-  const body = h('div', { class: 'stack', hidden: true }, top.node, tests.node, rest.node, picture.node);
+  const body = h('div', { class: 'stack', hidden: true }, top.node, tests.node, impact.node, rest.node, picture.node);
 
   function update({ overview, session }) {
     const { value: f, error } = latest(`findings/${encodeURIComponent(id)}`, 1500);
@@ -92,6 +95,7 @@ export function findingView(_, escaped) {
     const around = withLaterHarm(surroundings(overview), [f]);
     top.show(f, around, session);
     tests.show(f.verified ?? [], [f, ...around.faults.filter((other) => other.id !== f.id)]);
+    impact.show(isLinkFault(f) && linksOf(f).length > 0 && f.state !== 'withdrawn');
     rest.show(f);
     picture.node.hidden = !linksOf(f).length;
     if (!picture.node.hidden) picture.show([f]);

@@ -2,6 +2,7 @@
 import { silenceButton } from '../actions.js';
 import { card, h, loaded, name, note, region } from '../dom.js';
 import { deviceHref, portHref } from '../finding.js';
+import { impactCard } from '../impact.js';
 import { latest } from '../live.js';
 import { pager } from '../pager.js';
 import { surroundings } from '../standing.js';
@@ -28,7 +29,7 @@ export function silenceTargets(links) {
 
 export function linkView(query) {
   const [device, port] = [query.get('device') ?? '', query.get('port') ?? ''];
-  const [tests, findings] = [verifier({ device, port }), pager()];
+  const [tests, impact, findings] = [verifier({ device, port }), impactCard({ device, port }), pager()];
   const head = loaded('The link', ({ ports }, session) => (ports.length && device
     ? [cable(ports[0], true), h('div', { class: 'buttons' }, tests.button(session), silenceButton(silenceTargets(ports), session)), rateTable(ports)]
     : [h('h1', {}, name(`${device}:${port}`)), note('The topology has no such port now.')]));
@@ -39,11 +40,12 @@ export function linkView(query) {
     const ends = (reply.value?.ports ?? []).flatMap(endsOf);
     const isHere = (t) => ends.some((e) => e.device === t.device && (!t.port || e.port === t.port));
     head.show(reply, session);
+    impact.show(Boolean(device && port) && ends.length > 0);
     silences.show(overview.silences.filter(isHere), session);
     const around = surroundings(overview);
     const listed = findings.show({ q: `${device}:${port}` }, around);
     const saved = listed.flatMap((f) => f.verified ?? []).filter((test) => test.directions?.some((d) => endsOf(d.link).some(isHere)));
     tests.show([...saved, ...reply.value?.tests ?? []], [...listed, ...around.faults.filter((f) => !listed.some(({ id }) => id === f.id))]);
   }
-  return { node: h('div', { class: 'stack' }, h('section', { class: 'card hero' }, head.node), silences.node, tests.node, card('History', null, findings.node)), update };
+  return { node: h('div', { class: 'stack' }, h('section', { class: 'card hero' }, head.node), silences.node, tests.node, impact.node, card('History', null, findings.node)), update };
 }

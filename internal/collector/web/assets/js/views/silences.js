@@ -10,14 +10,14 @@ const target = (m) => h('a', { href: m.port ? portHref(m.device, m.port) : devic
 const key = (m) => `${targetText(m)} ${m.since}`;
 
 export const silenceTable = (mutes, session) => table(['Silenced', 'Until (UTC)', 'By', 'Note', ''], mutes,
-  (m) => [target(m), utc(m.until), m.by, m.note, liftButton(m, session)], { key, limit: Infinity });
+  (m) => [target(m), utc(m.until), m.by, h('span', { class: 'remark' }, m.note), liftButton(m, session)], { key, limit: Infinity });
 
 const silences = (mutes, session) => card('Silences', 'What is silenced raises no alerts. Its findings are still saved and shown.',
   mutes.length ? silenceTable(mutes, session) : note('Nothing is silenced.'),
   h('div', { class: 'buttons' }, silenceButton([], session)));
 
 const ended = (mutes) => mutes.length > 0 && card('Ended', null, table(['Silenced', 'Until (UTC)', 'Set', 'Lifted'], mutes,
-  (m) => [target(m), utc(m.until), remark(m), m.lifted && remark(m.lifted)], { key }));
+  (m) => [target(m), utc(m.until), ...[m, m.lifted].map((r) => r && h('span', { class: 'remark' }, remark(r)))], { key }));
 
 export function silencesView() {
   const [current, past] = [region(silences), loaded('The ended silences', ended)];

@@ -1,0 +1,165 @@
+package fleet
+
+import (
+	"encoding/json"
+	"sync"
+	"time"
+
+	"dropsight/internal/api"
+	"dropsight/internal/clock"
+	"dropsight/internal/collector/latency"
+	"dropsight/internal/collector/linkloss"
+	"dropsight/internal/collector/review"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
+	"dropsight/internal/topology"
+)
+
+const (
+	// The links' loss is measured for each lossPeriod. That is done one period later, when its findings are in.
+	lossPeriod = 30 * time.Second
+	// Of a period's reports, up to so many pages are read, at even distances.
+	sampledPages, sampledPage = 50, 50
+)
+
+// diary is what the leader holds in memory for reviews.
+type diary struct {
+	outlines review.Outlines
+
+	mu   sync.Mutex
+	loss linkloss.Stretch // that is not saved yet
+}
+
+// unsaved returns the loss that is not saved yet. With take, the caller is to save it.
+func (d *diary) unsaved(take bool) linkloss.Stretch {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	loss := d.loss
+	if take {
+		d.loss = linkloss.Stretch{}
+	}
+	return loss
+}
+
+func (d *diary) add(loss linkloss.Stretch) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.loss = d.loss.Plus(loss)
+}
+
+// KeepDiary enters samples in the diary, and keeps them for so long. labels are saved if the group has none yet.
+func (m *Manager) KeepDiary(keep time.Duration, labels api.Labels) {
+	if len(labels) > 0 {
+		m.UpdateNotes(func(tx *kv.Tx) (map[string][]byte, error) {
+			if store.Note(tx, labelsNote) != nil {
+				return nil, nil
+			}
+			note, err := json.Marshal(labels)
+			return map[string][]byte{labelsNote: note}, err
+		})
+	}
+	const periodsPerEntry = int(review.SampleEvery / lossPeriod)
+	var meter *linkloss.Meter
+	var from, until mark
+	for period := 0; clock.Sleep(m.Ctx, lossPeriod); period++ {
+		if until.topology != nil && from.topology == until.topology {
+			if meter == nil || meter.Topology != until.topology {
+				meter = linkloss.NewMeter(until.topology)
+			}
+			m.measureLoss(meter, from, until)
+		}
+		from, until = until, m.mark()
+		if period%periodsPerEntry == 0 {
+			m.outlineFindings()
+		}
+		if (period+1)%periodsPerEntry == 0 {
+			m.enterSample(keep)
+		}
+	}
+}
+
+// A mark is the end of a period.
+type mark struct {
+	wall     time.Time
+	mono     time.Duration
+	seq      uint64             // of the last report
+	topology *topology.Topology // nil unless the rates are known
+	rates    []float64
+}
+
+func (m *Manager) mark() mark {
+	totals, err := term.View(m.Term, store.ReadTotals)
+	at, o := mark{wall: m.Wall(), mono: clock.Mono(), seq: totals.Seq}, m.orders.Load()
+	if err == nil && o != nil && o.plan != nil && !o.unmapped() && len(o.paused) < len(o.hosts) {
+		if at.rates = m.analysed(o).Rates; len(at.rates) == len(o.topology.Links) {
+			at.topology = o.topology
+		}
+	}
+	return at
+}
+
+// measureLoss leaves a period unmeasured if it cannot be read.
+func (m *Manager) measureLoss(meter *linkloss.Meter, from, until mark) {
+	p := linkloss.Period{Length: until.mono - from.mono, Rates: until.rates}
+	_, err := term.View(m.Term, func(tx *kv.Tx) (_ struct{}, err error) {
+		if p.Reports, err = sampleReports(tx, from.seq, until.seq); err == nil {
+			p.Findings, _, err = store.Findings(tx, store.FindingQuery{Since: from.wall})
+		}
+		return struct{}{}, err
+	})
+	if err == nil {
+		p.Weight = float64(until.seq-from.seq) / float64(max(len(p.Reports), 1))
+		m.diary.add(linkloss.Stretch{From: until.wall.Add(-p.Length), Until: until.wall, Counts: meter.Measure(p)})
+	}
+}
+
+// sampleReports returns all the reports after one Seq and up to another, or an even sample of them.
+func sampleReports(tx *kv.Tx, after, last uint64) (sample []api.SavedReport, err error) {
+	for stride := max((last-after)/sampledPages, sampledPage); after < last; after += stride {
+		page, _, err := store.Reports(tx, store.ReportQuery{After: after, Limit: int(min(sampledPage, last-after))})
+		if err != nil {
+			return nil, err
+		}
+		sample = append(sample, page...)
+	}
+	return sample, nil
+}
+
+// outlineFindings decodes findings before a review asks for them, which does so itself if this fails.
+// It reads a page at a time, since a long transaction can hold up writes.
+func (m *Manager) outlineFindings() {
+	const page = 2000
+	_ = m.diary.outlines.Keep(func(yield func(uint64, review.Version) bool) {
+		var q store.FindingQuery
+		for more := true; more && m.Ctx.Err() == nil; {
+			more, _ = term.View(m.Term, func(tx *kv.Tx) (bool, error) {
+				left := page
+				for revision, version := range store.EachFault(tx, q) {
+					if !yield(revision, version) {
+						return false, nil
+					}
+					if q.After, left = revision, left-1; left == 0 {
+						break
+					}
+				}
+				return left == 0, nil
+			})
+		}
+	})
+}
+
+func (m *Manager) enterSample(keep time.Duration) {
+	var trips map[api.StableID]latency.Histogram
+	if o := m.orders.Load(); o != nil && o.plan != nil {
+		trips = m.registry.roundTrips(o).Unsaved(o.topology, true)
+	}
+	loss := m.diary.unsaved(true)
+	m.UpdateNotes(func(tx *kv.Tx) (map[string][]byte, error) {
+		open, _, err := store.Findings(tx, store.FindingQuery{State: api.Open})
+		if err != nil || len(open)+len(trips)+len(loss.Counts) == 0 {
+			return nil, err
+		}
+		return review.Enter(notesOf(tx), review.Sample{At: m.Wall(), RoundTrips: trips, Open: open, Loss: loss}, keep)
+	})
+}
