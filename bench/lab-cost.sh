@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Plays a scenario, and prints what it cost for MEASURE_SECONDS (10) from its 2nd second on, what the lab
-# dropped, and the findings by kind. The machine's figures are for the cores that this script may use.
+# dropped, the busy cores throughout, and the findings by kind.
+# The machine's figures are for the cores that this script may use.
 #
 # usage: bench/lab-cost.sh bin/dropsight scenarios/large/1000-quiet.yaml [OUT]
 set -u
@@ -34,6 +35,22 @@ totals() {
 		printf '/proc/%s/stat\n' ${!group} | xargs cat 2>/dev/null | awk -v g=$group '{t += $14 + $15} END {printf "%s %.2f\n", g, t / 100}'
 	done
 }
+# Prints the time, the cores, their idle time, and the cores of the busiest collector, until the events are over.
+sample() {
+	local pid ticks most
+	local -A had
+	until grep -qE 'events are over|^(OK|FAILED)' "$out/output" || ! kill -0 $launcher 2>/dev/null; do
+		most=0
+		for pid in $(pgrep -P "$lab" -f '^dropsight collector'); do
+			ticks=$(awk '{print $14 + $15}' /proc/$pid/stat)
+			most=$((ticks - ${had[$pid]:-0} > most ? ticks - ${had[$pid]:-0} : most)) had[$pid]=$ticks
+		done
+		totals | awk -v most=$most '{v[$1] = $2} END {print v["seconds"], v["cores"], v["idle"], most / 500}'
+		sleep 5
+	done
+}
+sample >"$out/samples" 2>/dev/null &
+sampler=$!
 grep -m1 'model name' /proc/cpuinfo | cut -d: -f2- | xargs echo "Linux $(uname -r), family $(awk '/^cpu family/ {print $4; exit}' /proc/cpuinfo),"
 sleep 2
 before=$(totals)
@@ -44,7 +61,9 @@ paste <(echo "$before") <(totals) | awk '{d[$1] = $4 - $2; now[$1] = $4} END {
 	printf "Cores: lab %.2f, agents %.2f, collectors %.2f, stolen %.2f; busy %.2f of %d\n",
 		d["lab"] / s, d["agents"] / s, d["collectors"] / s, d["stolen"] / s, now["cores"] - d["idle"] / s, now["cores"]
 }'
-wait $launcher
+wait $launcher $sampler
+awk 'NR > 1 {busy = busy sprintf(" %.0f", $2 - ($3 - idle) / ($1 - at)); top = top sprintf(" %.1f", $4)} {at = $1; idle = $3}
+	END {print "Every 5 s, busy cores:" busy; print "and the busiest collector:" top}' "$out/samples"
 
 grep -E '^(Faults|False|Fabric|Median|OK|FAILED|dropsight:|- the lab)' "$out/output"
 grep '"lab_stalls"' "$out/score.json" | tr -d '", '

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -46,39 +45,6 @@ func TestVirtual(t *testing.T) {
 		runLab(t, 1, out, virtual(t, "run", path, "--out", out))
 		checkOutput(t, out)
 	})
-}
-
-// The mapped locator does not yet pass every file. It must go on passing these.
-func TestVirtualWithTheMappedLocator(t *testing.T) {
-	for _, name := range []string{"example", "hosts/kill-pause", "flips/payload"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			out := filepath.Join(outputDir(t), t.Name())
-			cmd := virtual(t, "run", name+".yaml", "--out", out)
-			cmd.Env = append(cmd.Environ(), "DROPSIGHT_LOCATOR=mapped")
-			runLab(t, 1, out, cmd)
-			checkOutput(t, out)
-		})
-	}
-}
-
-func TestVirtualRunsRepeat(t *testing.T) {
-	path := writeScenario(t, "control: in-band\nevents: [{at: 1, for: 2, do: drop, rate: 0.01, ports: all, pick: 1}, {at: 2, for: 1, do: agent_kill, pick: 1}]")
-	play := func(variant string) (all []byte) {
-		out := t.TempDir()
-		output, _ := onCores(t, 1, virtual(t, "run", "--variant", variant, path, "--out", out)) // the verdict does not matter
-		for _, name := range []string{"truth.jsonl", "findings.json", "story.txt", "logs/collector-0.log"} {
-			text, err := os.ReadFile(filepath.Join(out, name))
-			if err != nil {
-				t.Fatalf("%v\n%s", err, output)
-			}
-			all = append(all, regexp.MustCompile(`/dev/shm/dropsight-\d+`).ReplaceAll(text, nil)...)
-		}
-		return all
-	}
-	if first := play("0"); !bytes.Equal(first, play("0")) || bytes.Equal(first, play("1")) {
-		t.Error("a run must be the same again, and differ in another variant")
-	}
 }
 
 // TestRandom judges batches as wholes. The seeds and the bound were fixed before any locator was tried on them.

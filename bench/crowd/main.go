@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/binary"
 	"log"
-	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -72,10 +71,7 @@ func keepPresent(collector *client.Client, roster *api.Roster, peers []netip.Add
 	holds := make([]string, len(peers))
 	for round := time.Tick(4 * time.Second); ; <-round {
 		for i, addr := range peers {
-			hb := &api.Heartbeat{
-				Addresses: []netip.Addr{addr}, Run: 1, Format: wire.Version, Maps: true,
-				Roster: roster.Version, Assignment: holds[i],
-			}
+			hb := &api.Heartbeat{Addresses: []netip.Addr{addr}, Run: 1, Format: wire.Version, Roster: roster.Version, Assignment: holds[i]}
 			if reply, err := collector.Heartbeat(context.Background(), hb); err == nil && reply.Assignment != nil {
 				holds[i] = reply.Assignment.Version
 			}
@@ -86,7 +82,7 @@ func keepPresent(collector *client.Client, roster *api.Roster, peers []netip.Add
 func main() {
 	target, own := netip.MustParseAddr(os.Args[3]), []netip.Addr{netip.MustParseAddr(os.Args[4])}
 	collector := client.New(os.Args[1:2], must(creds.Load(os.Args[2])))
-	hello := &api.Heartbeat{Addresses: own, Run: 1, Format: wire.Version, Maps: true}
+	hello := &api.Heartbeat{Addresses: own, Run: 1, Format: wire.Version}
 	roster := must(collector.Heartbeat(context.Background(), hello)).Roster
 	peers := slices.DeleteFunc(slices.Concat(roster.Racks...), func(a netip.Addr) bool { return a == target })
 	for some := range slices.Chunk(peers, 250) {
@@ -104,22 +100,11 @@ func main() {
 	for i, addr := range peers {
 		engines[addr] = engine.New(n, ports, uint32(i), n.Now())
 	}
-	assignWith := func(a api.Assignment, addr netip.Addr, rate float64) {
+	assign := func(addr netip.Addr, rate float64) {
+		a := plan
 		a.Survey, a.SurveyRate, a.Absent, a.Sources = 0, 0, nil, []api.Source{{Addr: addr, Shares: []api.Share{{Rate: rate}}}}
 		engines[addr].Assign(&api.Roster{Racks: [][]netip.Addr{{target}}}, &a)
 	}
-	large := plan
-	if m := plan.Mapping; m != nil {
-		// The first peers each map one five-tuple. A low rate with a high share leaves them next to no large wheel.
-		const scale = 100
-		small := plan
-		small.Mapping = &api.Mapping{Tuples: 1, Share: scale, Train: m.Train, Distances: []api.Distance{{Weight: 1}}}
-		for _, addr := range peers[:m.Tuples] {
-			assignWith(small, addr, m.Share*plan.Inbound/float64(m.Tuples)/scale)
-		}
-		peers, large.Mapping, large.Train = peers[m.Tuples:], nil, int(math.Round((1-m.Share)*float64(plan.Train)))
-	}
-	assign := func(addr netip.Addr, rate float64) { assignWith(large, addr, rate) }
 	for _, addr := range peers {
 		assign(addr, 0)
 	}

@@ -8,11 +8,11 @@ import (
 	"dropsight/internal/api"
 )
 
-// reportIDs returns what all agents saw acknowledged, and what the running ones have written to the disks that they have now.
-// Their own logs are the source, so that the collectors' word counts for nothing.
+// reportIDs returns what its agents saw acknowledged, and what the running ones have written to the disks that they
+// have now. Their own logs are the source, so that the collectors' word counts for nothing.
 func (l *lab) reportIDs() (acked, owed []api.ReportID) {
-	for _, d := range l.scenario.Clos.Agents {
-		log, err := l.stage.AgentLog(l.scenario.Clos.Devices[d].Name)
+	for _, host := range l.ownHosts() {
+		log, err := l.stage.AgentLog(host)
 		if err != nil {
 			l.record.problem(err)
 		}

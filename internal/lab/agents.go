@@ -57,13 +57,16 @@ func (l *lab) mountAgents(n int) error {
 }
 
 func (l *lab) buildAgents(hosts []cluster.Host) (err error) {
-	if err := l.mountAgents(len(hosts)); err != nil {
+	if err := l.mountAgents(len(l.ownHosts())); err != nil {
 		return err
 	}
-	c, rng := l.scenario.Clos, rand.New(rand.NewPCG(l.scenario.Seed, 1<<32))
+	c, rng := l.scenario.Clos, rand.New(rand.NewPCG(l.scenario.Seed, 1<<32+uint64(l.Place.Index)))
 	l.agents = map[string]*agent{}
 	for i, d := range c.Agents {
 		name := c.Devices[d].Name
+		if !l.part.plays(name) {
+			continue
+		}
 		a := &agent{name: name, addr: c.Devices[d].Addrs[0], data: inside("agents", name)}
 		if a.clock, err = sandbox.NewClock(inside(name+".clock"), rng); err != nil {
 			return err
@@ -86,16 +89,29 @@ func (l *lab) buildAgents(hosts []cluster.Host) (err error) {
 	return nil
 }
 
+// ownHosts lists the hosts whose agents run on this machine.
+func (l *lab) ownHosts() (names []string) {
+	for _, d := range l.scenario.Clos.Agents {
+		if name := l.scenario.Clos.Devices[d].Name; l.part.plays(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // startAgents returns once the collectors say that all are probing, but for those that join later.
 func (l *lab) startAgents(ctx context.Context) error {
-	limit := time.Minute + time.Duration(len(l.agents))*100*time.Millisecond
+	limit := time.Minute + time.Duration(len(l.scenario.Clos.Agents))*100*time.Millisecond
 	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("not within %s", limit))
 	defer cancel()
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	defer l.record.onCrash(abort)()
 
-	if _, err := l.collectors.Status(ctx); err != nil {
+	if err := l.part.onJudge(ctx, "collectors are up", func() error {
+		_, err := l.collectors.Status(ctx)
+		return err
+	}); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -105,12 +121,25 @@ func (l *lab) startAgents(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
+	due := slices.DeleteFunc(l.ownHosts(), func(name string) bool { return l.agents[name].isAbsent() })
+	due, err := gatherAll(ctx, l.part, "agents are started", due)
+	if err != nil {
+		return err
+	}
+	return l.part.onJudge(ctx, "agents are probing", func() error { return l.awaitProbing(ctx, due) })
+}
+
+func (l *lab) awaitProbing(ctx context.Context, hosts []string) error {
+	slices.Sort(hosts)
 	for told := time.Now(); ; {
 		status, err := l.collectors.Status(ctx)
 		if err != nil {
 			return err
 		}
-		behind := l.present(status, func(s api.AgentStatus) bool { return s.State != "probing" })
+		behind := slices.DeleteFunc(status.Agents, func(s api.AgentStatus) bool {
+			_, due := slices.BinarySearch(hosts, s.Name)
+			return !due || s.State == "probing"
+		})
 		if len(behind) == 0 {
 			return nil
 		}
@@ -142,14 +171,6 @@ func (l *lab) startAfter(i int) time.Duration {
 	}
 	share := float64(i) / float64(len(l.agents))
 	return scenario.Seconds(min(unit*load*load, longest) * share * share).Duration()
-}
-
-// present returns the status of the agents that no event keeps down and that match.
-func (l *lab) present(status api.Status, match func(api.AgentStatus) bool) []api.AgentStatus {
-	return slices.DeleteFunc(status.Agents, func(s api.AgentStatus) bool {
-		a := l.agents[s.Name]
-		return a == nil || a.isAbsent() || !match(s)
-	})
 }
 
 func (a *agent) isAbsent() bool {

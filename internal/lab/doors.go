@@ -28,7 +28,7 @@ func (l *lab) reachHostPorts() error {
 		addresses = append(addresses, "127.0.0.1:"+match[1])
 	}
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
-		for _, n := range l.collectors.Nodes {
+		for _, n := range l.collectors.Local() {
 			listener, err := n.Netns.Listen("tcp", address)
 			if err != nil {
 				return err
@@ -85,17 +85,20 @@ func (l *lab) servePage(ctx context.Context) (string, error) {
 
 // relay joins each connection that it accepts to one that it dials.
 func relay(listener net.Listener, dial func() (net.Conn, error)) {
-	serve(listener, func(near net.Conn) {
-		far, err := dial()
-		if err != nil {
-			return
-		}
-		go func() {
-			_, _ = io.Copy(far, near) // either side's end is the other's
-			far.Close()
-		}()
-		_, _ = io.Copy(near, far)
-	})
+	serve(listener, func(near net.Conn) { splice(near, dial) })
+}
+
+// splice joins a connection to one that it dials.
+func splice(near net.Conn, dial func() (net.Conn, error)) {
+	far, err := dial()
+	if err != nil {
+		return
+	}
+	go func() {
+		_, _ = io.Copy(far, near) // either side's end is the other's
+		far.Close()
+	}()
+	_, _ = io.Copy(near, far)
 }
 
 // serve handles each connection in a goroutine of its own, and closes it afterwards.

@@ -43,8 +43,8 @@ func (r *record) update(f func(*score.Run)) {
 	f(&r.run)
 }
 
-func (r *record) setZero(began time.Time) {
-	r.update(func(run *score.Run) { run.Zero, run.Startup = time.Now(), time.Since(began) })
+func (r *record) setZero(began, zero time.Time) {
+	r.update(func(run *score.Run) { run.Zero, run.Startup = zero, zero.Sub(began) })
 }
 
 func (r *record) zero() (t time.Time) {
@@ -126,6 +126,12 @@ func (r *record) inspect(f func(*score.Run)) {
 	r.truthMu.Lock()
 	defer r.truthMu.Unlock()
 	f(&run)
+}
+
+// snapshot returns what inspect would give.
+func (r *record) snapshot() (run *score.Run) {
+	r.inspect(func(now *score.Run) { run = now })
+	return run
 }
 
 // forget keeps a lab that nobody scores from growing. It returns the problems since the last call.

@@ -58,7 +58,7 @@ func RunOn(ctx context.Context, set Set, s *scenario.Scenario, o Options) (_ *sc
 	if err := set.Start(ctx); err != nil {
 		return nil, err
 	}
-	l.record.setZero(began)
+	l.record.setZero(began, time.Now())
 	run, err := l.play(ctx, l.linger())
 	if err != nil {
 		return nil, err

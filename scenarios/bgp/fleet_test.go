@@ -84,14 +84,18 @@ func (f *fleet) rollOut(hosts ...string) *fleet {
 	if len(hosts) == 0 {
 		hosts = f.devices("srv")
 	}
+	f.startAgents(hosts)
+	f.within(time.Minute, "the agents probe", func() bool { return f.agents("probing") == len(hosts) })
+	time.Sleep(warmUp)
+	return f
+}
+
+func (f *fleet) startAgents(hosts []string) {
 	for _, host := range hosts {
 		if f.daemons[host] == nil {
 			f.daemons[host] = f.start(host, host, "%s agent --data /run/%s --credentials %s", *binary, host, f.path("keys/hosts/"+host+".pem"))
 		}
 	}
-	f.within(time.Minute, "the agents probe", func() bool { return f.agents("probing") == len(hosts) })
-	time.Sleep(warmUp)
-	return f
 }
 
 // agents counts those in a state.

@@ -21,6 +21,10 @@ func Command(cores int, run func(*cli.Command) []string) *cli.Command {
 			&cli.Uint64Flag{Name: "seed", Value: 1, Usage: "decides the scenarios, together with each one's number", Sources: flags.Env("seed")},
 			&cli.IntFlag{Name: "first", Usage: "the number of the first run", Validator: atLeast(0), Sources: flags.Env("first")},
 			&cli.BoolFlag{Name: "floors", Usage: "draw only faults of 0.03% for 2 s, two or three at a time", Sources: flags.Env("floors")},
+			&cli.FloatFlag{
+				Name: "wrong-rows", Sources: flags.Env("wrong-rows"),
+				Usage: "give the collectors a topology file with this `SHARE` of its rows wrong, such as 0.03",
+			},
 		}, Flags(cores, "dropsight-random")...),
 		Action: func(ctx context.Context, cmd *cli.Command) error {
 			draw, kind := random.Draw, "random"
@@ -30,6 +34,9 @@ func Command(cores int, run func(*cli.Command) []string) *cli.Command {
 			return Action(ctx, cmd, func(yield func(Play, error) bool) {
 				for i := cmd.Int("first"); i < cmd.Int("first")+cmd.Int("runs"); i++ {
 					s, err := draw(cmd.Uint64("seed"), i)
+					if share := cmd.Float("wrong-rows"); share != 0 && err == nil {
+						s, err = random.WithWrongRows(s, share)
+					}
 					if !yield(Play{fmt.Sprintf("%s-%d-%d", kind, cmd.Uint64("seed"), i), s, run(cmd)}, err) {
 						return
 					}

@@ -65,14 +65,19 @@ func (c *Cluster) Status(ctx context.Context) (status api.Status, err error) {
 	return status, err
 }
 
-// Reports returns every saved report.
-func (c *Cluster) Reports(ctx context.Context) (all []api.SavedReport, err error) {
-	for after := uint64(0); ; after = all[len(all)-1].Seq {
-		var page []api.SavedReport
+// ReportIDs returns the ID of every saved report.
+func (c *Cluster) ReportIDs(ctx context.Context) (all []api.ReportID, err error) {
+	for after := uint64(0); ; {
+		var page []struct {
+			ID  api.ReportID `json:"id"`
+			Seq uint64       `json:"seq"`
+		}
 		if err := c.Get(ctx, fmt.Sprintf("%s?after=%d&limit=1000", api.PathReports, after), &page); err != nil || len(page) == 0 {
 			return all, err
 		}
-		all = append(all, page...)
+		for _, r := range page {
+			all, after = append(all, r.ID), r.Seq
+		}
 	}
 }
 

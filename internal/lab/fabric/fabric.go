@@ -37,6 +37,8 @@ type Fault struct {
 	Weights []float64
 	// Victims are the hosts whose traffic a blackhole discards. Nil means all.
 	Victims []string
+	// Epoch, if set, is what bursts and queues count from, so that they are in step in all parts of a lab.
+	Epoch time.Time
 	Params
 }
 

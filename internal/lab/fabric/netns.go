@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// HostDevice is a host's one interface on the fast fabric.
+const HostDevice = "eth0"
+
 // Inside runs do on a thread that is in the network namespace ns. Sockets and devices that do
 // opens stay in that namespace.
 func Inside(ns int, do func() error) error {

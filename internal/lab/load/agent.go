@@ -12,6 +12,7 @@ import (
 	"dropsight/internal/client"
 	"dropsight/internal/clock"
 	"dropsight/internal/lab/played"
+	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
 
@@ -58,7 +59,22 @@ type agent struct {
 	retries   int
 }
 
-func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), 0)) }
+// A purpose has random numbers of its own, so that the collectors' timing does not change which probes are lost.
+type purpose uint64
+
+const (
+	forBeats purpose = iota
+	forChatter
+	forPhase
+	forLosses
+	forHits
+	forTasks
+)
+
+// newRand returns the agent's nth generator for a purpose, which follows from the run's seed.
+func (a *agent) newRand(p purpose, n int) *rand.Rand {
+	return rand.New(rand.NewPCG(rotation.Mix(a.Seed), rotation.Mix(uint64(a.host)<<40|uint64(p)<<32|uint64(n))))
+}
 
 func nudge(c chan struct{}) {
 	select {
@@ -82,18 +98,18 @@ func (a *agent) checkIn(ctx context.Context, rng *rand.Rand) error {
 		case ready:
 			a.waited = time.Since(began)
 			return nil
-		case !a.rest(ctx):
+		case !a.rest(ctx, rng):
 			return ctx.Err()
 		}
 	}
 }
 
-func (a *agent) rest(ctx context.Context) bool {
-	return clock.Wait(ctx, a.interval*9/10+rand.N(a.interval/5+1), a.beatNow)
+func (a *agent) rest(ctx context.Context, rng *rand.Rand) bool {
+	return clock.Wait(ctx, a.interval*9/10+time.Duration(rng.Int64N(int64(a.interval/5+1))), a.beatNow)
 }
 
 func (a *agent) beat(ctx context.Context, rng *rand.Rand) {
-	for a.rest(ctx) {
+	for a.rest(ctx, rng) {
 		_, _ = a.sendHeartbeat(ctx, rng) // it counts the failure
 		if a.measuring() && a.Warnings > 0 {
 			a.interval = time.Duration(float64(time.Second) / a.Warnings)
@@ -147,8 +163,9 @@ func (a *agent) startTasks(tasks []api.Task) {
 		}
 		a.tasks = append(a.tasks, task.ID)
 		a.fabric.Begin(task, a.now().Add(ticks/4))
+		rng := a.newRand(forTasks, len(a.tasks))
 		time.AfterFunc(task.For+ticks, func() {
-			result := a.fabric.Finish(task, a.harm.on, newRand())
+			result := a.fabric.Finish(task, a.harm.on, rng)
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			a.results = append(a.results, result)
@@ -199,9 +216,9 @@ func (a *agent) report(ctx context.Context) {
 	go func() {
 		defer close(a.uploadNow)
 		if a.harm != nil {
-			a.sense(ctx, newRand())
+			a.sense(ctx)
 		} else {
-			a.chatter(ctx, newRand())
+			a.chatter(ctx, a.newRand(forChatter, 0))
 		}
 	}()
 	for range a.uploadNow {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"dropsight/internal/agent/ledger"
+	"dropsight/internal/agent/settled"
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/lab/played"
@@ -23,20 +24,21 @@ const (
 )
 
 // sense plays an agent on a noisy fabric: it warns of each lost probe, and reports it once its grace has passed.
-func (a *agent) sense(ctx context.Context, rng *rand.Rand) {
+func (a *agent) sense(ctx context.Context) {
 	traces, invitations := rate.NewLimiter(0, 0), ledger.NewInvitations()
 	reports := rate.NewLimiter(reportRate, reportBurst)
+	hurried := rate.NewLimiter(api.WarningRate, api.WarningBurst)
 	var coming, waiting []api.Hit
-	clock.Sleep(ctx, rand.N(tick))
-	ticks := time.NewTicker(tick)
-	defer ticks.Stop()
-	for turn, last := 0, a.now(); time.Since(a.start) < a.Duration && ctx.Err() == nil; turn++ {
-		<-ticks.C
-		now, orders := max(a.now(), last), a.played.Assignment()
+	into := time.Duration(a.newRand(forPhase, 0).Int64N(int64(tick)))
+	for turn := 0; into < a.Duration; turn++ {
+		if into += tick; !clock.Sleep(ctx, time.Until(a.start.Add(into))) {
+			return
+		}
+		now, orders, rng := a.from.Add(into), a.played.Assignment(), a.newRand(forHits, turn)
 		traces.SetLimit(rate.Limit(orders.TraceRate))
 		traces.SetBurst(orders.TraceBurst)
 		invitations.Assign(&orders, now)
-		a.harm.lose(a, last, now, rng, func(w played.Flow, at api.Instant) {
+		a.harm.lose(a, now.Add(-tick), now, a.newRand(forLosses, turn), func(w played.Flow, at api.Instant) {
 			if hit := a.hit(w, at, rng); traces.AllowN(time.Now(), a.played.KeyHops(len(hit.Path.Hops))) {
 				coming = append(coming, a.followUp(w, hit, orders.FollowUp, invitations, rng)...)
 			} else {
@@ -46,9 +48,13 @@ func (a *agent) sense(ctx context.Context, rng *rand.Rand) {
 		})
 		slices.SortFunc(coming, func(g, h api.Hit) int { return cmp.Compare(g.At, h.At) })
 		lost := before(coming, now)
-		a.warn(coming[:lost], now, turn%2 == 0)
+		if links := a.played.Settled(); links == nil {
+			a.warn(coming[:lost], now, turn%2 == 0)
+		} else {
+			a.warn(coming[:lost], now, false)
+			a.hurryNews(links, hurried)
+		}
 		waiting, coming = append(waiting, coming[:lost]...), coming[lost:]
-		last = now
 
 		judged := now.Add(-played.Grace)
 		if due := before(waiting, judged); due > 0 && reports.Allow() {
@@ -68,6 +74,9 @@ func before(hits []api.Hit, t api.Instant) int {
 func (a *agent) followUp(w played.Flow, first api.Hit, probes int, invitations ledger.Invitations, rng *rand.Rand) []api.Hit {
 	const begins, lasts, provenLosses = 100 * time.Millisecond, 200 * time.Millisecond, 8
 	chain := []api.Hit{first}
+	if a.played.Settled().Crossed(first.Tuple, first.Path) {
+		return chain
+	}
 	for i := 0; i < len(chain) && len(chain) <= provenLosses && probes > 0 && invitations.Allow(first.At); i++ {
 		chain[i].FollowUp = probes
 		from := chain[i].At.Add(begins)
@@ -88,6 +97,15 @@ func (a *agent) warn(hits []api.Hit, until api.Instant, promptly bool) {
 	defer a.mu.Unlock()
 	a.warnings, a.warned = append(a.warnings, hits...), until
 	if promptly && len(a.warnings) > 0 {
+		nudge(a.beatNow)
+	}
+}
+
+// hurryNews brings a heartbeat forward beside settled links, by the real agent's rule and within its limit.
+func (a *agent) hurryNews(links *settled.Links, limit *rate.Limiter) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if links.Urgent(a.warnings) && limit.Allow() {
 		nudge(a.beatNow)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/lab/sim"
 )
 
 // Result is what a run measured.
@@ -31,7 +32,8 @@ type Result struct {
 	Duplicated int `json:"reports_duplicated"` // listed again
 	Invented   int `json:"reports_invented"`   // listed, but never sent
 
-	Faults *Faults `json:"faults,omitempty"`
+	Faults  *Faults     `json:"faults,omitempty"`
+	LivedIn *sim.Played `json:"lived_in,omitempty"`
 }
 
 // Spread summarizes durations, in milliseconds.
@@ -68,37 +70,54 @@ func summarize(agents []*agent, duration time.Duration) *Result {
 	}
 	r.Heartbeat, r.Latency, r.QuietLatency = spreadOf(beats), spreadOf(all), spreadOf(quiet)
 	r.Orders = spreadOf(waits)
-	slices.Sort(acks)
-	for i := 1; i < len(acks); i++ {
-		r.LongestGapMS, duration = max(r.LongestGapMS, ms(acks[i]-acks[i-1])), max(duration, acks[i])
+	if r.LongestGapMS = ms(longestGap(acks)); len(acks) > 0 {
+		duration = max(duration, slices.Max(acks))
 	}
 	r.Acknowledged, r.Uploads, r.PerSecond = len(all), len(acks), float64(len(all))/duration.Seconds()
 	return r
 }
 
+func longestGap(times []time.Duration) (gap time.Duration) {
+	slices.Sort(times)
+	for i := 1; i < len(times); i++ {
+		gap = max(gap, times[i]-times[i-1])
+	}
+	return gap
+}
+
+// delivery is how many of the reports of an agent's run, from the first, were sent and acknowledged.
+type delivery struct{ sent, acknowledged uint64 }
+
 // verify compares the collectors' list with what the agents were told. Reports of other runs are passed over.
 func (r *Result) verify(ctx context.Context, viewer *client.Client, agents []*agent) error {
+	runs := map[uint64]delivery{}
+	for _, a := range agents {
+		runs[a.id] = delivery{sent: a.sent, acknowledged: uint64(len(a.latencies))}
+	}
+	return r.verifyRuns(ctx, viewer, runs)
+}
+
+func (r *Result) verifyRuns(ctx context.Context, viewer *client.Client, runs map[uint64]delivery) error {
 	if r.Made == 0 {
 		return nil
 	}
 	listed := map[uint64][]bool{}
-	for _, a := range agents {
-		listed[a.id] = make([]bool, a.sent)
+	for run, d := range runs {
+		listed[run] = make([]bool, d.sent)
 	}
-	err := viewer.EachReport(ctx, client.ReportFilter{}, func(saved *api.SavedReport) bool {
-		switch seen, ours := listed[saved.ID.Run]; {
+	err := eachSavedID(ctx, viewer, func(id api.ReportID) {
+		switch seen, ours := listed[id.Run]; {
 		case !ours:
-		case saved.ID.N-1 >= uint64(len(seen)):
+		case id.N-1 >= uint64(len(seen)):
 			r.Invented++
-		case seen[saved.ID.N-1]:
+		case seen[id.N-1]:
 			r.Duplicated++
 		default:
-			seen[saved.ID.N-1] = true
+			seen[id.N-1] = true
 		}
-		return true
 	})
-	for _, a := range agents {
-		for _, seen := range listed[a.id][:len(a.latencies)] {
+	for run, d := range runs {
+		for _, seen := range listed[run][:d.acknowledged] {
 			if !seen {
 				r.Lost++
 			}
@@ -118,10 +137,16 @@ func (r *Result) Err() error {
 	if f := r.Faults; f != nil && len(f.Standing.Wrong) > 0 {
 		return fmt.Errorf("%d standing faults were misjudged", len(f.Standing.Wrong))
 	}
+	if r.LivedIn != nil {
+		return livedInErr(r.LivedIn)
+	}
 	return nil
 }
 
 func (r *Result) String() string {
+	if r.LivedIn != nil {
+		return r.livedInText()
+	}
 	text := fmt.Sprintf(`agents        %d
 first orders  %v
 heartbeats    %v; %d failed

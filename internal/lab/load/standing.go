@@ -2,25 +2,16 @@ package load
 
 import (
 	"fmt"
-	"math"
 
 	"dropsight/internal/api"
+	"dropsight/internal/lab/sim"
 )
 
 // A standing fault must page from floorLoss on, and must not up to harmlessLoss.
 const harmlessLoss = 5e-5
 
-// Standing describes links between switches that are faulty throughout a noisy run.
-// Their losses go from Least to Most in equal ratios.
-type Standing struct {
-	Links       int
-	Least, Most float64
-}
-
-// loss returns what the fault with an index loses.
-func (s Standing) loss(i int) float64 {
-	return s.Least * math.Pow(s.Most/s.Least, float64(i)/float64(max(s.Links-1, 1)))
-}
+// Standing describes the standing faults. Without Config.LivedIn, they are on links between switches.
+type Standing = sim.Standing
 
 // StandingFaults is what became of the standing faults.
 type StandingFaults struct {
@@ -33,17 +24,12 @@ type StandingFaults struct {
 // stand adds the standing faults. No floor fault strikes their links.
 func (h *harm) stand(s Standing) error {
 	rest := len(h.targets) - s.Links
-	switch {
-	case s.Links == 0:
-		return nil
-	case s.Links < 0 || rest < 0:
-		return fmt.Errorf("the collectors' topology has room for 0 to %d standing faults", len(h.targets))
-	case !(s.Least > 0 && s.Least <= s.Most && s.Most <= 0.1):
-		return fmt.Errorf("standing losses must rise from above 0 to at most 0.1, and not from %g to %g", s.Least, s.Most)
+	if err := s.Check(len(h.targets)); err != nil {
+		return err
 	}
 	h.targets, h.standing, h.spread = h.targets[:rest], h.targets[rest:], s
 	for i, link := range h.standing {
-		h.loss[link] += s.loss(i)
+		h.loss[link] += s.Loss(i)
 	}
 	return nil
 }
@@ -74,7 +60,7 @@ func (h *harm) judgeStanding(seen []sighting) StandingFaults {
 	}
 	result := StandingFaults{Played: len(h.standing), Wrong: []string{}}
 	for i, id := range h.standing {
-		link, loss := h.API(id), h.spread.loss(i)
+		link, loss := h.API(id), h.spread.Loss(i)
 		wrong := func(how string) { result.Wrong = append(result.Wrong, fmt.Sprintf("%v at %.2g %s", link, loss, how)) }
 		if paged[link] {
 			result.Paged++

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"dropsight/internal/agent/settled"
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
@@ -35,6 +36,8 @@ type Agent struct {
 	keyHops    map[int]int    // by the switches on a path
 	cumulative []float32      // probes/s to the racks up to each
 	periods    []period
+	roster     *api.Roster
+	settled    *settled.Links
 
 	counted, surveyed, rated api.Instant // up to when heartbeats have told of these
 }
@@ -48,7 +51,8 @@ type period struct {
 
 // NewAgent returns an agent that has yet to check in.
 func (f *Fabric) NewAgent(host topology.DeviceID, run uint64) *Agent {
-	return &Agent{fabric: f, host: host, heartbeat: api.Heartbeat{Run: run, Addresses: f.Probed(host), Version: "played"}}
+	hb := api.Heartbeat{Run: run, Addresses: f.Probed(host), Version: "played", Settled: api.NoneSettled}
+	return &Agent{fabric: f, host: host, heartbeat: hb}
 }
 
 // Obey takes the orders in a reply. It reports whether the agent now has all that it needs to probe.
@@ -58,6 +62,10 @@ func (a *Agent) Obey(reply *api.HeartbeatReply) bool {
 	a.heartbeat.Name, a.heartbeat.Addresses = reply.Name, nil
 	if reply.Roster != nil {
 		a.heartbeat.Roster, a.racks = reply.Roster.Version, a.fabric.racks(reply.Roster)
+		a.roster = a.fabric.shared(reply.Roster)
+	}
+	if s := reply.Settled; s != nil && (s.Version == api.NoneSettled || s.Roster == a.heartbeat.Roster) {
+		a.heartbeat.Settled, a.settled = s.Version, a.fabric.settledLinks(s, a.roster)
 	}
 	if next := reply.Assignment; next != nil && next.Roster == a.heartbeat.Roster {
 		a.assign(*next, reply.Now)
@@ -99,6 +107,13 @@ func (a *Agent) Assignment() api.Assignment {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.assignment
+}
+
+// Settled returns the links whose loss the leader has said to be no news.
+func (a *Agent) Settled() *settled.Links {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.settled
 }
 
 // KeyHops returns how many replies the trace of a path over so many switches takes.

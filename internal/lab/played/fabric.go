@@ -16,6 +16,7 @@ type Fabric struct {
 	Hosts []topology.DeviceID // that can be probed
 
 	rosters sync.Map // racks by version, which all agents share
+	orders  sync.Map // rosters and settled links by version, likewise
 	bursts  sync.Map // of link tests, by five-tuple
 }
 

@@ -4,6 +4,7 @@ package random
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"dropsight/internal/lab/clos"
@@ -39,6 +40,11 @@ func DrawFloors(seed uint64, i int) (*scenario.Scenario, error) {
 	}
 	d.floorRounds()
 	return d.parse(d.events...)
+}
+
+// WithWrongRows returns a drawn scenario whose collectors get a file with a share of its rows wrong.
+func WithWrongRows(s *scenario.Scenario, share float64) (*scenario.Scenario, error) {
+	return scenario.Parse(fmt.Appendf(slices.Clone(s.Text), "stale_topology: {wrong_rows: %g}\n", share))
 }
 
 // begin draws the fabric.

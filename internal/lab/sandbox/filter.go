@@ -45,6 +45,26 @@ func (ns Netns) Drop(f Filter) (undo func() error, err error) {
 	}, nil
 }
 
+// DropOnArrival drops UDP to a range of ports as it arrives at a device.
+// Packet sockets have seen it by then, and IP has not.
+func (ns Netns) DropOnArrival(device string, ports [2]uint16) error {
+	conn, err := nftables.New(nftables.WithNetNSFd(int(ns)))
+	if err != nil {
+		return err
+	}
+	table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyNetdev, Name: "arrivals"})
+	chain := conn.AddChain(&nftables.Chain{
+		Table: table, Name: "in", Type: nftables.ChainTypeFilter, Device: device,
+		Hooknum: nftables.ChainHookIngress, Priority: nftables.ChainPriorityFilter,
+	})
+	drop := append(Filter{UDPPorts: ports}.traffic(), &expr.Verdict{Kind: expr.VerdictDrop})
+	conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: drop})
+	if err := conn.Flush(); err != nil {
+		return fmt.Errorf("packet filter (it needs nftables in the kernel): %w", err)
+	}
+	return nil
+}
+
 func (f Filter) addChain(conn *nftables.Conn, table *nftables.Table, in bool) {
 	name, hook, device := "out", nftables.ChainHookOutput, expr.MetaKeyOIF
 	if in {

@@ -16,7 +16,11 @@ import (
 // MaxManaged is how many namespaces the management network holds.
 const MaxManaged = 1<<12 - 3
 
-const noLinkLocal = 1 // IN6_ADDR_GEN_MODE_NONE
+const (
+	noLinkLocal = 1 // IN6_ADDR_GEN_MODE_NONE
+
+	managementBase, managementBits = 198<<24 | 19<<16 | 240<<8, 20
+)
 
 // Management is the out-of-band network, 198.19.240.0/20. The sandbox's own namespace
 // routes between one veth pair for each member. Its neighbour entries are permanent,
@@ -35,14 +39,18 @@ func NewManagement() (*Management, error) {
 
 // Join gives ns an interface mgmt0, and returns its address.
 func (m *Management) Join(ns Netns) (netip.Addr, error) {
-	n := m.members.Add(1)
-	if n > MaxManaged {
+	return m.JoinAs(ns, int(m.members.Add(1))-1)
+}
+
+// JoinAs is Join for a caller that numbers all members itself, from 0.
+func (m *Management) JoinAs(ns Netns, member int) (netip.Addr, error) {
+	if member >= MaxManaged {
 		return netip.Addr{}, fmt.Errorf("the management network holds only %d hosts", MaxManaged)
 	}
-	addr, router := managementAddr(n), managementAddr(MaxManaged+1)
+	addr, router := ManagementAddr(member), ManagementAddr(MaxManaged)
 	mac := net.HardwareAddr{2, 0, 0, 0, 0, 1} // at both ends
 	pair := netlink.NewVeth(netlink.NewLinkAttrs())
-	pair.Name, pair.HardwareAddr, pair.NumTxQueues, pair.NumRxQueues = fmt.Sprintf("m%d", n), mac, 1, 1
+	pair.Name, pair.HardwareAddr, pair.NumTxQueues, pair.NumRxQueues = fmt.Sprintf("m%d", member+1), mac, 1, 1
 	pair.PeerName, pair.PeerHardwareAddr, pair.PeerNamespace = "mgmt0", mac, netlink.NsFd(ns)
 	pair.PeerNumTxQueues, pair.PeerNumRxQueues = 1, 1
 	err := netlink.LinkAdd(pair)
@@ -50,7 +58,8 @@ func (m *Management) Join(ns Netns) (netip.Addr, error) {
 		err = connect(pair.Name, mac, netip.Addr{}, addr, netip.PrefixFrom(addr, 32))
 	}
 	if err == nil {
-		err = ns.Do(func() error { return connect("mgmt0", mac, addr, router, netip.PrefixFrom(managementAddr(0), 20)) })
+		everyMember := netip.PrefixFrom(ManagementAddr(-1), managementBits)
+		err = ns.Do(func() error { return connect("mgmt0", mac, addr, router, everyMember) })
 	}
 	if err == nil {
 		err = veth.AwaitCarrier(&netlink.Handle{}, pair.Name)
@@ -88,8 +97,13 @@ func connect(name string, peerMAC net.HardwareAddr, own, peer netip.Addr, dst ne
 	return netlink.RouteAdd(route)
 }
 
-func managementAddr(n uint32) netip.Addr {
+// ManagementAddr returns the address of a member.
+func ManagementAddr(member int) netip.Addr {
 	var a [4]byte
-	binary.BigEndian.PutUint32(a[:], 198<<24|19<<16|240<<8+n)
+	binary.BigEndian.PutUint32(a[:], uint32(managementBase+1+member))
 	return netip.AddrFrom4(a)
+}
+
+func managementMember(addr [4]byte) int {
+	return int(binary.BigEndian.Uint32(addr[:])) - managementBase - 1
 }

@@ -64,7 +64,7 @@ type Scenario struct {
 	Timeline     []Action   `yaml:"-"` // in order of At
 
 	weights map[api.Link]float64
-	twins   func() map[api.Link][]api.Link
+	twins   sync.Map // the results of TwinsWithout
 }
 
 // Tolerance is how far a run may fall short and still pass.
@@ -174,7 +174,6 @@ func (s *Scenario) resolve() (err error) {
 	if s.Clos, err = clos.New(s.Topology); err != nil {
 		return err
 	}
-	s.twins = sync.OnceValue(func() map[api.Link][]api.Link { return s.TwinsWithout(nil, nil) })
 	if n := len(s.Clos.Agents); n > maxAgents {
 		return fmt.Errorf("the topology has %d agents; the lab runs %d at most", n, maxAgents)
 	}
@@ -184,7 +183,7 @@ func (s *Scenario) resolve() (err error) {
 	if _, err := s.FabricConfig().Resolved(); err != nil {
 		return err
 	}
-	if s.TopologyFile, err = s.Stale.apply(s.Clos); err != nil {
+	if s.TopologyFile, err = s.Stale.apply(s.Clos, s.Seed); err != nil {
 		return fmt.Errorf("stale_topology: %w", err)
 	}
 	return nil

@@ -18,6 +18,7 @@ func (j *judge) checkBlames() {
 			j.fail("finding %s was shown, and later gone", h.final.ID)
 		}
 		var place, kind *version // the first that are wrong
+		confirmed := false
 		for i := range h.versions {
 			v := &h.versions[i]
 			links := v.Finding.Links()
@@ -25,7 +26,7 @@ func (j *judge) checkBlames() {
 			case len(links) == 0 && v.Finding.Device == "":
 				continue
 			case j.healthy(v):
-				place = cmp.Or(place, v)
+				place, confirmed = cmp.Or(place, v), confirmed || v.Finding.Confirmed
 			case !j.couldBeBackground(v) && !j.behind(v, func(f *fault) bool { return j.explains(f, h, &v.Finding) }):
 				kind = cmp.Or(kind, v)
 			default:
@@ -39,6 +40,7 @@ func (j *judge) checkBlames() {
 		}
 		h.falseBlame, h.wrongPlace = place != nil || kind != nil, place != nil
 		if place != nil {
+			s.WrongConfirmed += count(confirmed)
 			s.WrongPlaces = append(s.WrongPlaces, j.account(place)+"; "+j.meanwhile(place))
 			j.failGravely("false blame, wrong place: %s", s.WrongPlaces[len(s.WrongPlaces)-1])
 		} else if kind != nil {
@@ -171,7 +173,8 @@ func (j *judge) explains(f *fault, h *history, finding *api.Finding) bool {
 func (j *judge) checkStaleTopology() {
 	noticed := slices.ContainsFunc(j.findings, func(h *history) bool { return h.final.Cause == api.StaleTopology })
 	switch stale := j.Scenario.Stale != nil; {
-	case stale && !noticed && !slices.ContainsFunc(j.Notices, func(n string) bool { return strings.Contains(n, "topology") }):
+	case stale && !noticed && j.Scenario.Stale.WrongRows == 0 && // checkDifferences knows which drawn errors show
+		!slices.ContainsFunc(j.Notices, func(n string) bool { return strings.Contains(n, "topology") }):
 		j.fail("the topology file is out of date, and neither a finding nor a notice says so")
 	case !stale && noticed && len(j.faults) == 0:
 		j.fail("a finding says that the topology file is out of date, but it is right")

@@ -25,7 +25,14 @@ type version struct {
 func histories(r *Run) (all []*history) {
 	skewed := r.SkewsCollectors()
 	byID := map[string]*history{}
+	var names *cabling
+	if r.Scenario.Stale != nil {
+		names = cablingOf(r.Scenario)
+	}
 	add := func(s Sighting) *history {
+		if names != nil {
+			s.Finding = names.translate(s.Finding)
+		}
 		h := byID[s.Finding.ID]
 		if h == nil {
 			h = &history{gone: true}

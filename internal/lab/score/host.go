@@ -151,7 +151,7 @@ func (j *judge) troubled(v *version) bool {
 			return true
 		}
 	}
-	return (f.Cause == api.Paused || f.Cause == api.Overload) && slices.ContainsFunc(j.Stalls, near)
+	return (f.Cause == api.Paused || f.Cause == api.Overload) && slices.ContainsFunc(j.stallsAt(f.Host), near)
 }
 
 func aboutClock(c api.Cause) bool { return c == api.ClockJump || c == api.ClockDrift }

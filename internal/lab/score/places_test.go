@@ -202,3 +202,18 @@ func TestARebootIsOneFindingForItsSwitch(t *testing.T) {
 		}},
 	)
 }
+
+func TestAWrongPlaceThatWasConfirmedIsCountedApart(t *testing.T) {
+	for confirmed, want := range map[bool]int{false: 0, true: 1} {
+		r := floorRig(t, "")
+		wrong := finding("f", api.Loss, 10.1, 10.5)
+		wrong.Link, wrong.Confirmed = new(r.link("tor-0-0-0", "agg-0-0-1")), confirmed
+		r.show(11, wrong)
+		right := r.loss("f", 10.1, 11.8)
+		right.Confirmed = true
+		r.show(13, right)
+		if s := r.expect("wrong place"); s.WrongConfirmed != want {
+			t.Errorf("confirmed %v: %d are counted", confirmed, s.WrongConfirmed)
+		}
+	}
+}

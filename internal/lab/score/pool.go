@@ -16,7 +16,7 @@ type Pool struct {
 	// Grave has every grave failure, of spoilt runs too, after the name of its run.
 	Grave []string
 	// These count runs with any, spoilt ones too.
-	WrongPlaces, FalsePages, UnpagedAsCongestion, WrongKinds, Misgraded int
+	WrongPlaces, WrongConfirmed, FalsePages, UnpagedAsCongestion, WrongKinds, Misgraded int
 
 	floor floors
 	pairs PairTally
@@ -36,6 +36,7 @@ func (p *Pool) Add(s *Score) {
 		p.Grave = append(p.Grave, s.Name+": "+failure)
 	}
 	p.WrongPlaces += min(len(s.WrongPlaces), 1)
+	p.WrongConfirmed += min(s.WrongConfirmed, 1)
 	p.FalsePages += min(len(s.FalsePages), 1)
 	p.UnpagedAsCongestion += min(len(s.UnpagedAsCongestion), 1)
 	p.WrongKinds += min(s.WrongKinds, 1)
@@ -86,7 +87,7 @@ func (p *Pool) Print(w io.Writer) {
 	of := func(part, whole int) string {
 		return fmt.Sprintf("%d of %d (%.2f%%)", part, whole, 100*share(part, whole))
 	}
-	fmt.Fprintf(w, "Wrong places  %d of %d runs\n", p.WrongPlaces, p.Runs)
+	fmt.Fprintf(w, "Wrong places  %d of %d runs; in %d a wrong place was confirmed\n", p.WrongPlaces, p.Runs, p.WrongConfirmed)
 	fmt.Fprintf(w, "Pages         %d runs page without a fault; %d leave a silent fault unpaged as congestion\n", p.FalsePages, p.UnpagedAsCongestion)
 	fmt.Fprintf(w, "Grades        %d runs give a faulty place the wrong kind; %d have a wrong severity, or a finding about nothing\n", p.WrongKinds, p.Misgraded)
 	fmt.Fprintf(w, "Faults        %d due: %s\n", p.Due, p.Tally)

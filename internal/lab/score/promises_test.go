@@ -123,6 +123,14 @@ func TestReports(t *testing.T) {
 	}
 }
 
+func TestAListingThatBrokeOffFailsGravelyButLosesNoReport(t *testing.T) {
+	r := newRig(t, fleet)
+	r.Acked, r.Saved, r.SavedInPart = []api.ReportID{{N: 1}, {N: 2}}, []api.ReportID{{N: 1}}, true
+	if s := r.expect("1 could not be checked"); s.ReportsLost != 0 || len(s.Grave) != 1 {
+		t.Errorf("%d reports are lost, and the grave failures are %q", s.ReportsLost, s.Grave)
+	}
+}
+
 func TestOtherFailures(t *testing.T) {
 	const stale = "stale_topology: {unlisted: {tier: tor-up, pod: 0, rack: 0, uplink: 0}}\n"
 	for _, c := range []struct {
@@ -161,5 +169,15 @@ func TestWaiting(t *testing.T) {
 	r.show(13, r.loss("f", 10.1, 11.8))
 	if Waiting(r.Run) {
 		t.Error("it waits for nothing")
+	}
+}
+
+func TestAStallExcusesOnlyTheHostsOfItsPart(t *testing.T) {
+	for stalled, failure := range map[string]string{witness: "", "host-0-0-0-0": "healthy host"} {
+		r := newRig(t, fleet)
+		r.Stalls = []Span{{at(10), at(10.3)}}
+		r.StallsAt = map[string][]Span{stalled: r.Stalls}
+		r.show(11, label("f", witness, api.Paused, 10, 10.3))
+		r.expect(failure)
 	}
 }

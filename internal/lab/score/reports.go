@@ -29,6 +29,10 @@ func (j *judge) checkReports() {
 			lost = append(lost, id)
 		}
 	}
+	if j.SavedInPart {
+		j.failGravely("the listing of reports broke off after %d, so %d could not be checked", len(j.Saved), len(lost))
+		lost = nil
+	}
 	s.ReportsLost, s.ReportsDuplicated = len(lost), len(repeated)
 	if len(lost) > 0 {
 		j.failGravely("%d reports are lost, such as %s (acknowledged: %t)", len(lost), lost[0], slices.Contains(j.Acked, lost[0]))

@@ -24,14 +24,20 @@ type Run struct {
 	Clocks map[string][]ClockSetting // by host, in order of time
 	Routes []Routing
 	Stalls []Span // when the machine ran nothing of the lab's, and so perhaps no agent
+	// StallsAt has, for each host of a lab in parts, those of its own part. It is nil in a lab on one machine.
+	StallsAt map[string][]Span
 
 	Sightings []Sighting    // in order of time
 	Findings  []api.Finding // at the end
 	Notices   []string
+	// Differences are those of `topology diff` at the end. They are nil if it was not asked.
+	Differences []api.Difference
 
 	Acked []api.ReportID // as the agents logged them
 	Owed  []api.ReportID // on the disks of agents that had time to deliver them
 	Saved []api.ReportID
+	// SavedInPart says that the listing of Saved broke off, so a report that it lacks may well be there.
+	SavedInPart bool
 
 	Counts   fabric.Counts     // from Zero to End, but Drops from the very start
 	Minutes  []fabric.Coverage // one for each full minute
@@ -40,6 +46,14 @@ type Run struct {
 	Usage    []Usage
 
 	Problems []string // what went wrong in running it, such as a crash
+}
+
+// stallsAt returns the stalls that may have held up a host.
+func (r *Run) stallsAt(host string) []Span {
+	if r.StallsAt == nil {
+		return r.Stalls
+	}
+	return r.StallsAt[host]
 }
 
 // SkewsCollectors reports whether any collector's wall clock was set wrong.

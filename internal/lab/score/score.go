@@ -53,6 +53,8 @@ type Score struct {
 	WrongPlaces         []string `json:"wrong_places"`
 	FalsePages          []string `json:"false_pages"`
 	UnpagedAsCongestion []string `json:"unpaged_as_congestion"`
+	// WrongConfirmed counts the WrongPlaces that were confirmed, and that a drain hook would so have acted on.
+	WrongConfirmed int `json:"wrong_confirmed"`
 	// WrongKinds counts the findings that give a faulty place, but harm of a kind or weight that it did not do.
 	WrongKinds int `json:"wrong_kinds"`
 	// FalseBlames counts the links of wrong places and wrong kinds.
@@ -114,7 +116,6 @@ type judge struct {
 	onLink   map[api.Link][]*fault
 	onHost   map[string][]*Event
 	twins    map[api.Link][]api.Link
-	twinsIn  map[string]map[api.Link][]api.Link // by what is withdrawn and absent
 
 	background     map[api.Link]float64
 	meanBackground float64
@@ -124,7 +125,6 @@ func newJudge(r *Run) *judge {
 	j := &judge{Run: r, findings: histories(r), onLink: map[api.Link][]*fault{}, onHost: map[string][]*Event{}, twins: r.Scenario.Twins()}
 	j.score = &Score{Name: r.Scenario.Name, Failures: []string{}, Faults: []Fault{}, FalselyBlamed: []api.Link{}, HostEventsOneByOne: []HostEvent{}}
 	j.score.Grave, j.score.WrongPlaces, j.score.FalsePages, j.score.UnpagedAsCongestion = []string{}, []string{}, []string{}, []string{}
-	j.twinsIn = map[string]map[api.Link][]api.Link{}
 	if r.Scenario.Background > 0 {
 		j.background = map[api.Link]float64{}
 		b := r.Scenario.BackgroundFault()
@@ -160,6 +160,7 @@ func Judge(r *Run) *Score {
 	j.checkFlips()
 	j.checkReports()
 	j.checkStaleTopology()
+	j.checkDifferences()
 	j.measure()
 	j.score.OK = len(j.score.Failures) == 0
 	return j.score

@@ -1,7 +1,6 @@
 package score
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -58,14 +57,7 @@ func (j *judge) twinsDuring(f *fault) []map[api.Link][]api.Link {
 				withdrawn, absent = append(withdrawn, a.Links...), append(absent, a.Hosts...)
 			}
 		}
-		state := fmt.Sprint(withdrawn, absent)
-		if j.twinsIn[state] == nil {
-			j.twinsIn[state] = j.twins
-			if len(withdrawn)+len(absent) > 0 {
-				j.twinsIn[state] = j.Scenario.TwinsWithout(withdrawn, absent)
-			}
-		}
-		f.twins = append(f.twins, j.twinsIn[state])
+		f.twins = append(f.twins, j.Scenario.TwinsWithout(withdrawn, absent))
 	}
 	return f.twins
 }

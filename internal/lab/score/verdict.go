@@ -120,6 +120,7 @@ func (j *judge) verdict(f *fault) Fault {
 	default:
 		v.InTime = v.Outcome == Named || v.Outcome == ExactShortlist
 	}
+	j.checkRate(&v, f, &h.final)
 	if f.isHole() {
 		j.checkUnreachable(&v, f, &h.final)
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"dropsight/internal/agent/ledger"
+	"dropsight/internal/agent/settled"
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
@@ -21,7 +22,8 @@ const (
 
 // agent is a model of one. It keeps to the real one's waits and budgets, and uses its tracer.
 type agent struct {
-	fleet    *Fleet
+	shard    *shard
+	carrier  carrier
 	id       topology.DeviceID
 	name     string
 	addr     netip.Addr
@@ -36,6 +38,18 @@ type agent struct {
 	process
 }
 
+// A carrier takes what an agent has found to the collectors.
+type carrier interface {
+	checkIn()
+	// warn tells of a loss that is not yet final.
+	warn(t *train, hit api.Hit)
+	// flush says that the agent has unsent evidence.
+	flush()
+	finished(results []api.TaskResult)
+	// troubled says that the host has stopped for a cause, or is cut off if that is empty.
+	troubled(cause api.Cause, until time.Duration)
+}
+
 // process is what a kill erases.
 type process struct {
 	run       uint64
@@ -43,23 +57,24 @@ type process struct {
 	replies   []wire.Reply
 	followUps *rate.Limiter
 	rests     map[way]rest
+	settled   *settled.Links
 	// These bound the hits for delay, the follow-ups that it invites as a receiver, and the losses that it follows up as a sender.
 	invitations ledger.Invitations
 	losses      *rate.Limiter
 	delays      *ledger.LateSample
 	surveys
 	outages
-	uplink
+	outbox
 	testPart
 
 	sent, heard flows
 	unsettled   []*train // harmed trains that it has received
 }
 
-func (f *Fleet) newAgent(id topology.DeviceID) *agent {
+func (f *Fleet) newAgent(id topology.DeviceID, home *shard) *agent {
 	d := &f.cfg.Topology.Devices[id]
 	a := &agent{
-		fleet: f, id: id, name: d.Name, addr: d.Addrs[0], overhead: wire.Overhead(d.Addrs[0]),
+		shard: home, id: id, name: d.Name, addr: d.Addrs[0], overhead: wire.Overhead(d.Addrs[0]),
 		phase: f.random.within(tick).Truncate(time.Microsecond),
 		skew:  f.random.within(2*maxSkew) - maxSkew, offset: f.random.within(2*maxOffset) - maxOffset,
 	}
@@ -69,7 +84,7 @@ func (f *Fleet) newAgent(id topology.DeviceID) *agent {
 
 func (a *agent) newProcess() {
 	a.process = process{
-		run: a.run + 1, tracer: trace.New(a.probe), rests: map[way]rest{}, uplink: newUplink(), testPart: testPart{tester: withOffloads},
+		run: a.run + 1, tracer: trace.New(a.probe), rests: map[way]rest{}, outbox: newOutbox(), testPart: testPart{tester: withOffloads},
 		delays: ledger.NewLateSample(), invitations: ledger.NewInvitations(), losses: rate.NewLimiter(50, 50),
 	}
 	a.silent = map[int]api.Instant{}
@@ -77,9 +92,9 @@ func (a *agent) newProcess() {
 
 func (a *agent) assign(plan *api.Assignment) {
 	a.plan = plan
-	a.invitations.Assign(plan, a.fleet.now)
+	a.invitations.Assign(plan, a.shard.now)
 	a.tracer.SetBudget(plan.TraceRate, plan.TraceBurst)
-	_, probes := a.fleet.traffic.sends(a)
+	_, probes := a.shard.traffic.sends(a)
 	a.followUps = rate.NewLimiter(rate.Limit(followUpShare*probes), int(probes*followUpBurst.Seconds()))
 	a.ratesSent = 0
 	a.setRates()
@@ -87,19 +102,19 @@ func (a *agent) assign(plan *api.Assignment) {
 
 // start has the agent check in at some time within a second.
 func (a *agent) start() {
-	a.atTick(a.fleet.random.within(time.Second), func() {
-		a.heartbeat()
+	a.atTick(a.shard.random.within(time.Second), func() {
+		a.carrier.checkIn()
 		a.startSurveys()
 	})
 }
 
 func (a *agent) untilTick(d time.Duration) time.Duration {
-	return d + tick - (a.fleet.Now()+d+tick-a.phase)%tick
+	return d + tick - (a.shard.Now()+d+tick-a.phase)%tick
 }
 
 // atTick schedules do for the agent's first tick after d. A pause puts it off, and a kill cancels it.
 func (a *agent) atTick(d time.Duration, do func()) {
-	f, run := a.fleet, a.run
+	f, run := a.shard, a.run
 	f.after(a.untilTick(d), func() {
 		switch {
 		case a.run != run:
@@ -111,4 +126,6 @@ func (a *agent) atTick(d time.Duration, do func()) {
 	})
 }
 
-func (a *agent) wall(t api.Instant) time.Time { return wallOrigin.Add(t.Sub(origin) + a.skew) }
+func (a *agent) wall(t api.Instant) time.Time {
+	return a.shard.wallOrigin.Add(a.shard.since(t) + a.skew)
+}

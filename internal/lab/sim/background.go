@@ -58,26 +58,26 @@ func (b *background) on(path []topology.LinkID) (loss float64) {
 func (f *Fleet) ScaleBackground(factor float64) { f.background.scale(factor) }
 
 // loseBackground draws, a tick at a time, the trains that the healthy fabric harms and no fault does.
-func (f *Fleet) loseBackground() {
-	if f.cfg.Background == 0 {
+func (s *shard) loseBackground() {
+	if s.cfg.Background == 0 {
 		return
 	}
-	f.after(tick, f.loseBackground)
-	most := min(1, float64(f.traffic.longest)*f.background.worst)
-	perSecond := most * f.traffic.all.total()
+	s.after(tick, s.loseBackground)
+	most := min(1, float64(s.traffic.longest)*s.background.worst)
+	perSecond := most * s.traffic.all.total() * s.share()
 	var buf [longestPath]topology.LinkID
-	for at := f.random.wait(perSecond); at < tick; at += f.random.wait(perSecond) {
-		flow := f.drawFlow(f.traffic.any(f.random))
-		loss := f.background.on(flow.path(buf[:0]))
-		luck := most * f.random.Float64()
-		if luck >= float64(f.traffic.longest)*loss {
+	for at := s.random.wait(perSecond); at < tick; at += s.random.wait(perSecond) {
+		flow := s.drawFlow(s.traffic.any(s.random))
+		loss := s.background.on(flow.path(buf[:0]))
+		luck := most * s.random.Float64()
+		if luck >= float64(s.traffic.longest)*loss {
 			continue
 		}
-		if t := f.newTrain(flow); luck < anyOf(t.count, loss) {
-			f.after(at, func() {
-				if t.send(); t.src.running() && !f.lose(t, nil) {
-					t.lost = f.random.someOf(t.count, loss)
-					t.arrive()
+		if t := s.newTrain(flow); luck < anyOf(t.count, loss) {
+			s.after(at, func() {
+				if t.send(s.now); t.src.running() && !s.lose(t, nil) {
+					t.lost = s.random.someOf(t.count, loss)
+					s.with(t.src, t.arrive)
 				}
 			})
 		}

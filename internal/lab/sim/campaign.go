@@ -25,7 +25,10 @@ type Campaign struct {
 	Every    time.Duration `json:"every"`    // between faults in one fleet
 	WarmUp   time.Duration `json:"warm_up"`  // before the first
 	// StepUp, if set, multiplies the background halfway through the faults and the quiet time.
-	StepUp float64 `json:"step_up"`
+	StepUp   float64  `json:"step_up"`
+	Standing Standing `json:"standing,omitzero"`
+	// Failover, if set, is the time at which the leader is replaced.
+	Failover time.Duration `json:"failover,omitempty"`
 
 	Fleets int           `json:"-"`
 	Faults int           `json:"-"`
@@ -81,9 +84,15 @@ func (c Campaign) runFleet(ctx context.Context, number int, r *Result) error {
 	if err != nil {
 		return err
 	}
+	if err := f.stand(c.Standing); err != nil {
+		return err
+	}
 	trials, last := c.inject(f, (c.Faults+number)/c.Fleets)
 	if c.StepUp != 0 {
 		f.At((c.WarmUp+last+c.Quiet)/2, func() { f.ScaleBackground(c.StepUp) })
+	}
+	if c.Failover > 0 {
+		f.At(c.Failover, f.Failover)
 	}
 	f.At(c.WarmUp, func() { f.cost = Cost{} })
 	end := last + c.For + Deadline + c.Quiet
@@ -146,7 +155,7 @@ func (c Campaign) inject(f *Fleet, n int) (trials []trial, last time.Duration) {
 		if c.Switches {
 			place = random.IntN(len(switches))
 		}
-		if free[place] > at {
+		if free[place] > at || !c.Switches && f.standsOn(topology.LinkID(place)) {
 			at += c.Every / 16
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 
 // clock runs events in order of time, and those of one instant in the order of their scheduling.
 type clock struct {
+	began     api.Instant // when the agents started
 	now       api.Instant
 	scheduled uint64
 	soon      events            // those before the end of the current slot
@@ -27,12 +28,15 @@ type event struct {
 	do    func()
 }
 
-func newClock() clock {
-	return clock{now: origin, slot: slot(origin / slotLength), later: map[slot]*[]event{}}
+func newClock(began api.Instant) clock {
+	return clock{began: began, now: began, slot: slot(began / slotLength), later: map[slot]*[]event{}}
 }
 
 // Now is the time since the agents started.
-func (c *clock) Now() time.Duration { return c.now.Sub(origin) }
+func (c *clock) Now() time.Duration { return c.now.Sub(c.began) }
+
+// since is Now for another moment.
+func (c *clock) since(t api.Instant) time.Duration { return t.Sub(c.began) }
 
 // At schedules do.
 func (c *clock) At(t time.Duration, do func()) { c.after(t-c.Now(), do) }

@@ -41,7 +41,9 @@ func (f *Fleet) Inject(fault Fault) *Fault {
 	f.injected = append(f.injected, &fault)
 	f.At(fault.At-followUpTime, func() { f.faults[fault.Link] = append(f.faults[fault.Link], &fault) })
 	f.At(fault.At, func() {
-		f.harmTrains(&fault)
+		for _, s := range f.shards {
+			s.harmTrains(&fault)
+		}
 		if fault.Rate == 1 && fault.drops() && f.network.HostLink(fault.Link) {
 			f.cutHostLink(&fault)
 		}
@@ -86,8 +88,10 @@ func (fault *Fault) harm(random random, probes int) int {
 
 func (fault *Fault) note(t *train, probes int, now time.Duration) {
 	if slog.Default().Enabled(context.Background(), slog.LevelDebug) {
-		slog.Debug("harmed", "link", t.src.fleet.network.API(fault.Link), "from", t.src.name, "to", t.dst.name, "probes", probes, "retest", t.retest, "test", t.test)
+		slog.Debug("harmed", "link", t.src.shard.network.API(fault.Link), "from", t.src.name, "to", t.dst.name, "probes", probes, "retest", t.retest, "test", t.test)
 	}
+	t.src.shard.noting.Lock()
+	defer t.src.shard.noting.Unlock()
 	if fault.crossed == nil {
 		fault.First, fault.crossed = now, map[topology.LinkID]int{}
 	}
@@ -101,20 +105,21 @@ func (fault *Fault) note(t *train, probes int, now time.Duration) {
 }
 
 // eachTrain calls do for a share of the trains that running agents send over a link, until the given time.
-// It draws from all the trains that could cross, and routes them, so it needs to know no link's load.
-func (f *Fleet) eachTrain(l topology.LinkID, share float64, until time.Duration, do func(*train)) {
-	slice := min(tick, until-f.Now())
+// Each shard must call it. It draws from all the trains that could cross, and routes them, so it needs to know no link's load.
+func (s *shard) eachTrain(l topology.LinkID, share float64, until time.Duration, do func(*train)) {
+	slice := min(tick, until-s.Now())
 	if slice < time.Microsecond {
 		return
 	}
-	f.after(slice, func() { f.eachTrain(l, share, until, do) })
-	perSecond, draw := f.traffic.near(f.random, l, f.agents)
+	s.after(slice, func() { s.eachTrain(l, share, until, do) })
+	perSecond, draw := s.traffic.near(s.random, l, s.agents)
+	perSecond *= s.share()
 	var buf [longestPath]topology.LinkID
-	for at := f.random.wait(share * perSecond); at < slice; at += f.random.wait(share * perSecond) {
-		if flow := f.drawFlow(draw()); slices.Contains(flow.path(buf[:0]), l) {
-			f.after(at, func() {
-				t := f.newTrain(flow)
-				if t.send(); t.src.running() && slices.Contains(t.links, l) && f.Now() < until {
+	for at := s.random.wait(share * perSecond); at < slice; at += s.random.wait(share * perSecond) {
+		if flow := s.drawFlow(draw()); slices.Contains(flow.path(buf[:0]), l) {
+			s.after(at, func() {
+				t := s.newTrain(flow)
+				if t.send(s.now); t.src.running() && slices.Contains(t.links, l) && s.Now() < until {
 					do(t)
 				}
 			})
@@ -122,20 +127,20 @@ func (f *Fleet) eachTrain(l topology.LinkID, share float64, until time.Duration,
 	}
 }
 
-func (f *Fleet) harmTrains(fault *Fault) {
+func (s *shard) harmTrains(fault *Fault) {
 	most := fault.anyOf(longestTrain)
-	f.eachTrain(fault.Link, most, fault.At+fault.For, func(t *train) {
-		if !fault.touches(t.hash, t.large, f.Now()) || !f.random.chance(fault.anyOf(t.count)/most) {
+	s.eachTrain(fault.Link, most, fault.At+fault.For, func(t *train) {
+		if !fault.touches(t.hash, t.large, s.Now()) || !s.random.chance(fault.anyOf(t.count)/most) {
 			return
 		}
 		if fault.drops() {
-			if f.lose(t, fault) {
-				t.arrive()
+			if s.lose(t, fault) {
+				s.with(t.src, t.arrive)
 			}
-		} else if f.passes(t.links, t.hash) {
-			harmed := fault.harm(f.random, t.count)
-			fault.note(t, harmed, f.Now())
-			t.arriveOtherwise(fault, harmed)
+		} else if s.passes(t.links, t.hash) {
+			harmed := fault.harm(s.random, t.count)
+			fault.note(t, harmed, s.Now())
+			s.with(t.dst, func() { t.arriveOtherwise(fault, harmed) })
 		}
 	})
 }
@@ -143,15 +148,15 @@ func (f *Fleet) harmTrains(fault *Fault) {
 // lose has the faults on a train's way drop its probes, and reports whether any did. cause, if not nil, is sure to.
 // Each fault draws its own trains, so a train that an older fault harms too is left to that one.
 // For the same reason a train that is not a retest counts for nothing without a cause.
-func (f *Fleet) lose(t *train, cause *Fault) bool {
+func (s *shard) lose(t *train, cause *Fault) bool {
 	var buf [4]*Fault
 	harming := buf[:0]
 	for _, l := range t.links {
-		for _, fault := range f.faults[l] {
-			if !fault.drops() || !fault.touches(t.hash, t.large, f.Now()) {
+		for _, fault := range s.faults[l] {
+			if !fault.drops() || !fault.touches(t.hash, t.large, s.Now()) {
 				continue
 			}
-			if t.queue += fault.Queue; fault == cause || f.random.chance(fault.anyOf(t.count)) {
+			if t.queue += fault.Queue; fault == cause || s.random.chance(fault.anyOf(t.count)) {
 				if cause != nil && fault.number < cause.number {
 					return false
 				}
@@ -161,20 +166,20 @@ func (f *Fleet) lose(t *train, cause *Fault) bool {
 	}
 	for _, fault := range harming {
 		if left := t.count - t.lost; left > 0 && (cause != nil || t.retest) {
-			lost := fault.harm(f.random, max(2, left))
+			lost := fault.harm(s.random, max(2, left))
 			lost = min(lost, left)
 			t.lost += lost
-			fault.note(t, lost, f.Now())
+			fault.note(t, lost, s.Now())
 		}
 	}
 	return len(harming) > 0
 }
 
 // passes draws whether one small packet gets over path.
-func (f *Fleet) passes(path []topology.LinkID, flow uint64) bool {
+func (s *shard) passes(path []topology.LinkID, flow uint64) bool {
 	for _, l := range path {
-		for _, fault := range f.faults[l] {
-			if fault.drops() && fault.touches(flow, false, f.Now()) && f.random.chance(fault.Rate) {
+		for _, fault := range s.faults[l] {
+			if fault.drops() && fault.touches(flow, false, s.Now()) && s.random.chance(fault.Rate) {
 				return false
 			}
 		}
@@ -183,9 +188,9 @@ func (f *Fleet) passes(path []topology.LinkID, flow uint64) bool {
 }
 
 // reaches draws whether a message gets from a device to a host, on a five-tuple of its own.
-func (f *Fleet) reaches(from, to topology.DeviceID) bool {
+func (s *shard) reaches(from, to topology.DeviceID) bool {
 	var buf [longestPath]topology.LinkID
-	flow := f.random.Uint64()
-	path := f.network.route(buf[:0], from, to, flow)
-	return len(path) > 0 && f.network.members[path[len(path)-1]].to == to && f.passes(path, flow)
+	flow := s.random.Uint64()
+	path := s.network.route(buf[:0], from, to, flow)
+	return len(path) > 0 && s.network.members[path[len(path)-1]].to == to && s.passes(path, flow)
 }

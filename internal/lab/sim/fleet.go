@@ -30,6 +30,9 @@ type Config struct {
 	// Tests has the agents take part in the leader's tests. Without it, the locator has only their routine probes and follow-ups.
 	Tests bool `json:"tests"`
 
+	// Settles has the agents heed the settled links. Without it they act as those of version 0.6 do.
+	Settles bool `json:"settles,omitempty"`
+
 	// Charge has the locator's calls take as long as they really do. That shows a leader that cannot keep up, and is off by default
 	// since no run then repeats. Turn it on for figures of speed, on an idle machine. See journal/honest-simulation.md.
 	Charge bool `json:"charge"`
@@ -75,23 +78,16 @@ func (c *Config) check() error {
 
 // Fleet is agents, a fabric and a collector.
 type Fleet struct {
-	clock
+	// shard runs the events that concern all agents. In a simulated fleet it has those too.
+	*shard
 	collector
 
-	cfg        Config
-	random     random
-	network    *network
-	traffic    *traffic
-	background background
-	agents     []*agent // by device
-	hosts      []*agent
-
-	faults   [][]*Fault // by link: those that have not ended, oldest first
 	injected []*Fault
+	standing []*Fault                   // those of them that last throughout
 	outages  map[topology.LinkID][]span // when routes avoided a link
 	rerouted int                        // cables that Trouble has taken out for now
 
-	cost Cost
+	plan *plan.Plan
 	err  error
 }
 
@@ -100,47 +96,60 @@ type span struct{ from, until time.Duration }
 
 func (s span) overlaps(t span) bool { return s.from <= t.until && t.from <= s.until }
 
-// origin is when agents start probing. Times in this package's API count from it.
+// origin is when simulated agents start probing. Times in this package's API count from it.
 const origin api.Instant = 1000e6
-
-var wallOrigin = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // New starts a fleet that knows nothing of its background loss yet.
 func New(cfg Config) (*Fleet, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
-	t := cfg.Topology
-	f := &Fleet{
-		clock: newClock(), cfg: cfg, random: newRandom(cfg.Seed, 0), outages: map[topology.LinkID][]span{},
-		agents: make([]*agent, len(t.Devices)), faults: make([][]*Fault, len(t.Links)),
-	}
-	f.network = newNetwork(cfg, f.random)
-	f.background = newBackground(cfg, f.random)
-	for id, d := range t.Devices {
-		if d.Host {
-			f.agents[id] = f.newAgent(topology.DeviceID(id))
-			f.hosts = append(f.hosts, f.agents[id])
-		}
+	w := &world{cfg: cfg, wallOrigin: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)}
+	w.shards = []*shard{w.newShard(origin, 0)}
+	f := newFleet(w.shards[0])
+	for _, a := range f.hosts {
+		a.carrier = directLine{a, f}
 	}
 	if f.replan(0); f.err != nil {
 		return nil, f.err
 	}
 	f.startCollector()
-	for _, a := range f.hosts {
-		a.start()
-	}
-	f.loseBackground()
-	f.makeTrouble()
+	f.start()
 	return f, f.err
 }
 
+// newFleet builds the fabric and the agents of a shard's world.
+func newFleet(main *shard) *Fleet {
+	f, t := &Fleet{shard: main, outages: map[topology.LinkID][]span{}}, main.cfg.Topology
+	f.agents, f.faults = make([]*agent, len(t.Devices)), make([][]*Fault, len(t.Links))
+	f.network = newNetwork(f.cfg, f.random)
+	f.background = newBackground(f.cfg, f.random)
+	for id, d := range t.Devices {
+		if d.Host {
+			f.agents[id] = f.newAgent(topology.DeviceID(id), f.shards[len(f.hosts)%len(f.shards)])
+			f.hosts = append(f.hosts, f.agents[id])
+		}
+	}
+	return f
+}
+
+// start sets off agents that have their assignments, and the harm and trouble that go on throughout.
+func (f *Fleet) start() {
+	for _, a := range f.hosts {
+		a.start()
+	}
+	for _, s := range f.shards {
+		s.loseBackground()
+	}
+	f.makeTrouble()
+}
+
 // Plan is the one that the agents follow.
-func (f *Fleet) Plan() *plan.Plan { return f.traffic.plan }
+func (f *Fleet) Plan() *plan.Plan { return f.plan }
 
 // Run lets time pass until the given time.
 func (f *Fleet) Run(until time.Duration) error {
-	f.runUntil(origin.Add(until))
+	f.runUntil(f.began.Add(until))
 	return f.err
 }
 
@@ -149,9 +158,10 @@ func (f *Fleet) replan(background float64) {
 	if f.err = cmp.Or(f.err, err); err != nil {
 		return
 	}
-	if f.traffic, f.err = newTraffic(p, f.network, f.hosts); f.err != nil {
+	if f.traffic, f.err = f.newTraffic(p.Roster().Racks, p.Assignment); f.err != nil {
 		return
 	}
+	f.plan = p
 	for _, a := range f.hosts {
 		a.assign(&f.traffic.racks[a.rack].assignment)
 	}
@@ -160,7 +170,7 @@ func (f *Fleet) replan(background float64) {
 // TrueTime converts a reading of the named host's clock.
 func (f *Fleet) TrueTime(host string, wall time.Time) time.Duration {
 	id, _ := f.cfg.Topology.Named(host)
-	return wall.Sub(f.agents[id].wall(origin))
+	return wall.Sub(f.agents[id].wall(f.began))
 }
 
 // Path returns the links that a five-tuple crosses now.

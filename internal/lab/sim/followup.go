@@ -52,7 +52,7 @@ func (a *agent) wayOf(t *train) (w way) {
 
 // countLoss takes a receiver's word that a train lost probes.
 func (a *agent) countLoss(t *train) {
-	c, now := t.chain, a.fleet.now
+	c, now := t.chain, a.shard.now
 	if c == nil || c.proven {
 		return
 	}
@@ -69,7 +69,7 @@ func (a *agent) countLoss(t *train) {
 
 // followUp sends more probes on a traced train's five-tuple if the budget allows, and returns how many.
 func (a *agent) followUp(after *train) int {
-	f, c := a.fleet, after.chain
+	f, c := a.shard, after.chain
 	if c == nil {
 		if c = (&chain{way: a.wayOf(after)}); f.now < a.rests[c.way].until {
 			return 0

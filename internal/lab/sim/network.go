@@ -2,14 +2,12 @@ package sim
 
 import (
 	"encoding/binary"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"dropsight/internal/api"
 	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
@@ -29,8 +27,6 @@ type network struct {
 
 	mute    []bool
 	replies []*rate.Limiter // by device
-	// askers is when a switch will have its whole burst of replies for a host again.
-	askers map[[2]topology.DeviceID]api.Instant
 }
 
 type node struct {
@@ -57,7 +53,7 @@ const longestPath = 8
 
 func newNetwork(cfg Config, random random) *network {
 	t := cfg.Topology
-	n := &network{Topology: t, askers: map[[2]topology.DeviceID]api.Instant{}, groupNumbers: map[string]int32{}}
+	n := &network{Topology: t, groupNumbers: map[string]int32{}}
 	for _, l := range t.Links {
 		weight := (1 + cfg.Imbalance*(2*random.Float64()-1)) / (1 + cfg.Imbalance)
 		n.members = append(n.members, member{to: l.To, weight: uint16(weight * (1<<16 - 1))})
@@ -160,18 +156,13 @@ func (n *network) route(path []topology.LinkID, from, to topology.DeviceID, flow
 }
 
 // reply returns the address that a switch answers a trace from, if it answers.
-func (n *network) reply(by, asker topology.DeviceID, now api.Instant) (netip.Addr, bool) {
-	pair := [2]topology.DeviceID{by, asker}
-	full := max(n.askers[pair], now).Add(askerEvery)
+func (s *shard) reply(by, asker topology.DeviceID) (netip.Addr, bool) {
+	n, now, pair := s.network, s.now, [2]topology.DeviceID{by, asker}
+	full := max(s.askers[pair], now).Add(askerEvery)
 	if n.mute[by] || full.Sub(now) > askerBurst*askerEvery {
 		return netip.Addr{}, false
 	}
-	n.askers[pair] = full
+	s.askers[pair] = full
 	addrs := n.Devices[by].Addrs
-	return addrs[int(asker)%len(addrs)], n.replies[by].AllowN(now.Time(), 1)
-}
-
-// forgetAskers drops the limits that are as good as new.
-func (n *network) forgetAskers(now api.Instant) {
-	maps.DeleteFunc(n.askers, func(_ [2]topology.DeviceID, full api.Instant) bool { return full <= now })
+	return addrs[int(asker)%len(addrs)], n.replies[by].AllowN(s.turnBegan().Time(), 1)
 }

@@ -52,7 +52,11 @@ func (r Row) cells() []any {
 		"first loss, p99", figure("%.0fms", r.FirstLossError.Quantile(0.99, timed)),
 		"onset within 50 ms", percent(float64(r.OnsetError.Total(50)) / float64(timed)), "onset bounded", percent(r.Share(Bounded, Named)),
 	}
-	for _, count := range wrongs {
+	counts := wrongs
+	if c.Standing.Links > 0 {
+		counts = slices.Concat(wrongs, []Count{StandingDue}, StandingWrongs)
+	}
+	for _, count := range counts {
 		cells = append(cells, strings.ReplaceAll(string(count), "_", " "), r.Counts[count])
 	}
 	return append(cells,

@@ -41,6 +41,18 @@ const (
 	Bounded     Count = "bounded"     // named, and onset_earliest is no later than the switch-on
 )
 
+// Of standing faults.
+const (
+	StandingDue        Count = "standing_due"         // to page
+	StandingLate       Count = "standing_late"        // due, and not paged within ColdStart
+	StandingPagedAgain Count = "standing_paged_again" // due, and paged by several findings
+	StandingClosed     Count = "standing_closed"      // due, and a finding that paged it was closed or withdrawn
+	HarmlessPaged      Count = "harmless_paged"       // too weak to page, but paged
+)
+
+// StandingWrongs are the ways in which a standing fault can be misjudged.
+var StandingWrongs = []Count{StandingLate, StandingPagedAgain, StandingClosed, HarmlessPaged}
+
 // Of findings that no fault at the same time and place explains. Each has the first of these that fits any of its versions.
 const (
 	// FalseBlames name a link or switch that loses nothing, or as critical a link that loses under half of what is.

@@ -15,7 +15,7 @@ func (a *agent) retestPanel(like *train) {
 			return
 		}
 		for _, s := range a.panel {
-			a.fleet.cost.Retests += float64(like.count)
+			a.shard.cost.Retests += float64(like.count)
 			a.retest(&train{flow: s.flow, count: like.count, size: like.size, large: like.large, before: s.path}, 0)
 		}
 	})
@@ -23,12 +23,12 @@ func (a *agent) retestPanel(like *train) {
 
 // retest sends a train outside the rotation. lost is what the background is known to take, or 0 if that is yet to be drawn.
 func (a *agent) retest(t *train, lost int) {
-	f := a.fleet
+	f := a.shard
 	if !a.running() {
 		return
 	}
 	t.retest, t.lost = true, lost
-	if t.send(); lost == 0 {
+	if t.send(f.now); lost == 0 {
 		t.lost = f.random.binomial(t.count, f.background.on(t.links))
 	}
 	if f.lose(t, nil); t.lost > 0 {
@@ -49,11 +49,11 @@ func (a *agent) raise(al *alarm, first, last time.Duration, respond func()) {
 		return
 	}
 	al.raised = true
-	a.atTick(max(0, al.next.Sub(a.fleet.now)), func() {
-		if al.wait = min(2*al.wait, last); al.wait == 0 || a.fleet.now.Sub(al.next) > 2*first {
+	a.atTick(max(0, al.next.Sub(a.shard.now)), func() {
+		if al.wait = min(2*al.wait, last); al.wait == 0 || a.shard.now.Sub(al.next) > 2*first {
 			al.wait = first
 		}
-		al.raised, al.next = false, a.fleet.now.Add(al.wait)
+		al.raised, al.next = false, a.shard.now.Add(al.wait)
 		respond()
 	})
 }

@@ -24,6 +24,7 @@ type scorer struct {
 	Result
 	byLink   map[topology.LinkID][]*Fault
 	reopened map[string]bool
+	ended    map[string]bool // at some time, closed or withdrawn
 	opened   map[string]time.Duration
 
 	named, listed map[*Fault][]*Version
@@ -32,8 +33,8 @@ type scorer struct {
 
 func score(f *Fleet, trials []trial) Result {
 	s := scorer{
-		Fleet: f, byLink: map[topology.LinkID][]*Fault{}, reopened: map[string]bool{}, opened: map[string]time.Duration{},
-		named: map[*Fault][]*Version{}, listed: map[*Fault][]*Version{},
+		Fleet: f, byLink: map[topology.LinkID][]*Fault{}, reopened: map[string]bool{}, ended: map[string]bool{},
+		opened: map[string]time.Duration{}, named: map[*Fault][]*Version{}, listed: map[*Fault][]*Version{},
 	}
 	s.Add(&Result{Cost: f.cost})
 	for _, fault := range f.injected {
@@ -49,6 +50,9 @@ func score(f *Fleet, trials []trial) Result {
 				s.judgeTrial(t)
 			}
 		}
+	}
+	for _, fault := range f.standing {
+		s.judgeStanding(fault)
 	}
 	for count, versions := range wrong {
 		s.Counts[count] = len(versions)
@@ -75,6 +79,7 @@ func (s *scorer) judgeFindings() map[Count][]*Version {
 		s.opened[v.ID] = cmp.Or(s.opened[v.ID], v.At)
 		closed[v.ID] = closed[v.ID] || v.State == api.Closed
 		s.reopened[v.ID] = s.reopened[v.ID] || closed[v.ID] && v.State == api.Open
+		s.ended[v.ID] = s.ended[v.ID] || v.State != api.Open
 		if v.State == api.Withdrawn {
 			continue
 		}

@@ -51,7 +51,7 @@ func (a *agent) startSurveys() {
 }
 
 func (a *agent) surveyRoutinely() {
-	f, s := a.fleet, surveyed{flow: a.drawSurvey()}
+	f, s := a.shard, surveyed{flow: a.drawSurvey()}
 	if f.now >= a.nextEveryHop && a.survey(s, a.tracer.Survey, false) {
 		a.nextEveryHop = f.now.Add(everyHopEvery)
 		return
@@ -66,7 +66,7 @@ func (a *agent) surveyRoutinely() {
 
 // drawSurvey prefers a five-tuple whose path the topology does not fix.
 func (a *agent) drawSurvey() flow {
-	f := a.fleet
+	f := a.shard
 	peer := f.traffic.peer(f.random, a, true)
 	for draws := 1; draws < 8 && a.routeTo(peer).KeyHops == 0; draws++ {
 		peer = f.traffic.peer(f.random, a, true)
@@ -85,7 +85,7 @@ func (a *agent) surveyUrgently() {
 
 // retrace has the five-tuple of a train that was lost whole traced again, until that gets through.
 func (a *agent) retrace(t *train) {
-	f, running := a.fleet, a.tracer.Retracing()
+	f, running := a.shard, a.tracer.Retracing()
 	a.tracer.Lost(t.tuple(), 0, a.routeTo(t.dst), t.sent)
 	draw := func(like api.Tuple) api.Tuple {
 		like.SrcPort = ports.Sources().At(f.random.Uint32())
@@ -131,7 +131,7 @@ func (a *agent) surveyRound(urgent bool) {
 
 // survey reports whether the budget allowed it.
 func (a *agent) survey(s surveyed, start func(api.Tuple, uint8, trace.Route, api.Instant) *trace.Trace, urgent bool) bool {
-	started := start(s.tuple(), 0, a.routeTo(s.dst), a.fleet.now)
+	started := start(s.tuple(), 0, a.routeTo(s.dst), a.shard.now)
 	if started == nil {
 		return false
 	}
@@ -139,7 +139,7 @@ func (a *agent) survey(s surveyed, start func(api.Tuple, uint8, trace.Route, api
 		done := api.Survey{Tuple: s.tuple(), Path: *path, Before: s.path}
 		if urgent {
 			a.unsent.Surveys = append(a.unsent.Surveys, done)
-			a.flush()
+			a.carrier.flush()
 			return
 		}
 		a.routine = append(a.routine[max(0, len(a.routine)+1-api.MaxSurveys):], done)
@@ -163,7 +163,7 @@ func (a *agent) retraced(before, after *api.Path) (moved bool) {
 	for i, hop := range after.Hops {
 		if was := before.Hops[i]; hop.IsValid() && was.IsValid() && hop != was {
 			a.panel = slices.DeleteFunc(a.panel, func(s surveyed) bool { return s.path.At < after.At })
-			if now := a.fleet.now; now >= a.nextRefill {
+			if now := a.shard.now; now >= a.nextRefill {
 				a.nextRefill = now.Add(refillEvery)
 				a.surveyRound(false)
 			}
@@ -174,12 +174,12 @@ func (a *agent) retraced(before, after *api.Path) (moved bool) {
 }
 
 func (a *agent) routeTo(peer *agent) trace.Route {
-	return a.fleet.traffic.racks[a.rack].routes[peer.rack]
+	return a.shard.traffic.racks[a.rack].routes[peer.rack]
 }
 
 // probe sends one TTL-limited probe, and keeps the reply, if there is one, for the next tick.
 func (a *agent) probe(out wire.Outgoing) error {
-	f := a.fleet
+	f := a.shard
 	f.cost.Traces++
 	dst, _ := f.network.Owner(out.Tuple.Dst)
 	flow := flowOf(a.id, dst, out.Tuple.SrcPort, out.Tuple.DstPort)
@@ -192,7 +192,7 @@ func (a *agent) probe(out wire.Outgoing) error {
 		return nil
 	}
 	by := f.network.Links[path[out.TTL-1]].To
-	if from, ok := f.network.reply(by, a.id, f.now); ok && f.reaches(by, a.id) {
+	if from, ok := f.reply(by, a.id); ok && f.reaches(by, a.id) {
 		f.cost.Replies++
 		a.replies = append(a.replies, wire.Reply{From: from, Tuple: out.Tuple, Distance: int(out.TTL)})
 	}
@@ -215,7 +215,7 @@ func (a *agent) await(t *trace.Trace, done func(path *api.Path, whole bool)) {
 	}
 	a.atTick(0, func() {
 		a.readReplies()
-		if a.tracer.Step(a.fleet.now); !t.Done {
+		if a.tracer.Step(a.shard.now); !t.Done {
 			a.await(t, done)
 			return
 		}

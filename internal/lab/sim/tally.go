@@ -57,7 +57,7 @@ func (fs flows) spans(from, until api.Instant, offset time.Duration) (spans []ap
 
 // setRates notes what the agent sends and hears from now on.
 func (a *agent) setRates() {
-	f := a.fleet
+	f := a.shard
 	sent, heard := steadyFlow{from: f.now, vouched: a.running()}, steadyFlow{from: f.now, vouched: !a.wasBlind(span{f.Now(), f.Now()})}
 	sent.trains, sent.probes = f.traffic.sends(a)
 	if f.Now() >= a.deafUntil {
@@ -69,11 +69,16 @@ func (a *agent) setRates() {
 
 // tally covers the time from the given one. It has heard nothing past a harmed train that is not yet settled.
 func (a *agent) tally(from api.Instant, settled func(*train) bool) []api.Tally {
-	now := a.fleet.now
+	return a.tallyUpTo(from, a.shard.now, settled)
+}
+
+// tallyUpTo is tally, for an agent that has heard nothing past a moment either.
+func (a *agent) tallyUpTo(from, heard api.Instant, settled func(*train) bool) []api.Tally {
+	now := a.shard.now
 	a.setRates()
 	a.unsettled = slices.DeleteFunc(a.unsettled, func(t *train) bool { return t.told && t.reported || now.Sub(t.sent) > closeFor+giveUp })
 	sent := now.Add(-ackWait - time.Duration(a.plan.Visit+1)*tick)
-	heard := sent
+	heard = min(heard, sent)
 	for _, t := range a.unsettled {
 		if !settled(t) {
 			heard = min(heard, t.sent-1)

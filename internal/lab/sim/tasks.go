@@ -7,7 +7,7 @@ import (
 	"dropsight/internal/agent/linktest"
 	"dropsight/internal/agent/wire"
 	"dropsight/internal/api"
-	"dropsight/internal/locate"
+	"dropsight/internal/locate/seam"
 	"dropsight/internal/rotation"
 )
 
@@ -30,35 +30,37 @@ var withOffloads = func() (t linktest.Tester) {
 
 // spare is the probes/s that the agent offers for tests.
 func (a *agent) spare() float64 {
-	if !a.fleet.cfg.Tests || a.strained() {
+	if !a.shard.cfg.Tests || a.strained() {
 		return 0
 	}
 	return a.tester.Spare()
 }
 
 // post hands orders to the agents that can take them at once.
-func (f *Fleet) post(orders []locate.Order) {
+func (f *Fleet) post(orders []seam.Order) {
 	for _, o := range orders {
 		id, _ := f.network.Named(o.Host)
 		if a := f.agents[id]; a.running() && f.Now() >= a.cutUntil {
-			a.atTick(orderTime, func() {
-				a.tester.Start(o.Task, f.now)
-				if a.tasks++; a.tasks == 1 {
-					a.stepTasks()
-				}
-			})
+			a.atTick(orderTime, func() { a.startTask(o.Task) })
 		}
 	}
 }
 
-// stepTasks goes on each tick while there are tasks. Results leave at once, in a heartbeat that has nothing else.
+func (a *agent) startTask(task api.Task) {
+	a.tester.Start(task, a.shard.now)
+	if a.tasks++; a.tasks == 1 {
+		a.stepTasks()
+	}
+}
+
+// stepTasks goes on each tick while there are tasks.
 func (a *agent) stepTasks() {
-	f := a.fleet
+	f := a.shard
 	a.readReplies()
 	a.tester.Step(testHost{a}, f.now)
 	results := a.tester.Results()
-	if len(results) > 0 && f.Now() >= a.cutUntil {
-		f.takeHeartbeat(a.name, &api.Heartbeat{Run: a.run, Roster: a.plan.Roster, Counters: a.counters(), Spare: a.spare(), Results: results})
+	if len(results) > 0 {
+		a.carrier.finished(results)
 	}
 	if a.tasks -= len(results); a.tasks > 0 {
 		a.atTick(0, a.stepTasks)
@@ -68,15 +70,15 @@ func (a *agent) stepTasks() {
 // testHost is an agent as a linktest.Host. Its drop counters are fresh.
 type testHost struct{ *agent }
 
-func (h testHost) Now() api.Instant                            { return h.fleet.now }
-func (h testHost) Checked(since api.Instant) bool              { return h.fleet.now > since }
+func (h testHost) Now() api.Instant                            { return h.shard.now }
+func (h testHost) Checked(since api.Instant) bool              { return h.shard.now > since }
 func (h testHost) SentAll(_, _ netip.Addr, _ api.Instant) bool { return true }
 func (h testHost) HeardAll(own netip.Addr, since api.Instant) bool {
-	return h.Covered(own, since, h.fleet.now)
+	return h.Covered(own, since, h.shard.now)
 }
 
 func (h testHost) Covered(_ netip.Addr, from, until api.Instant) bool {
-	return !h.wasBlind(span{from.Sub(origin), until.Sub(origin)})
+	return !h.wasBlind(span{h.shard.since(from), h.shard.since(until)})
 }
 
 // Lost leaves them for the next report.
@@ -90,14 +92,14 @@ func (h testHost) Lost(losses []api.TestLoss) {
 func (h testHost) SendTrace(t api.Tuple, ttl uint8) error { return h.probe(wire.TraceProbe(t, 0, ttl)) }
 
 func (h testHost) SendTrain(b api.Burst, test uint16, window uint32) (int, error) {
-	f, tuple := h.fleet, b.Tuple
+	f, tuple := h.shard, b.Tuple
 	dst, _ := f.network.Owner(tuple.Dst)
 	t := f.newTrain(flow{h.agent, f.agents[dst], tuple.SrcPort, tuple.DstPort, flowOf(h.id, dst, tuple.SrcPort, tuple.DstPort)})
 	if b.FullSize {
 		t.count, t.size, t.large = rotation.Count(h.plan.Train, h.plan.MTU-h.overhead, true), h.plan.MTU, true
 	}
 	t.retest, t.test, t.count = true, true, min(t.count, b.Probes)
-	t.send()
+	t.send(f.now)
 	t.lost = f.random.binomial(t.count, f.background.on(t.links))
 	f.lose(t, nil)
 	f.cost.Tests += float64(t.count)
@@ -107,7 +109,8 @@ func (h testHost) SendTrain(b api.Burst, test uint16, window uint32) (int, error
 	deliver := func(first, n int) {
 		if n > 0 && t.dst.running() {
 			header := wire.Header{Kind: wire.KindTest, Pinned: true, Count: uint8(t.count), Incarnation: uint32(test) << 16, Window: window}
-			t.dst.tester.Arrival(&wire.Arrival{Tuple: tuple, Header: header, First: first, N: n, TTL: uint8(64 - len(t.links))}, f.now)
+			arrival := &wire.Arrival{Tuple: tuple, Header: header, First: first, N: n, TTL: uint8(64 - len(t.links))}
+			f.with(t.dst, func() { t.dst.tester.Arrival(arrival, t.dst.shard.now) })
 		}
 	}
 	late, delay := f.holdBack(t)
@@ -118,11 +121,11 @@ func (h testHost) SendTrain(b api.Burst, test uint16, window uint32) (int, error
 }
 
 // holdBack draws how many of a train's surviving probes the faults on its way delay, and by how much.
-func (f *Fleet) holdBack(t *train) (late int, delay time.Duration) {
+func (s *shard) holdBack(t *train) (late int, delay time.Duration) {
 	for _, l := range t.links {
-		for _, fault := range f.faults[l] {
-			if fault.Delay > 0 && fault.touches(t.hash, t.large, f.Now()) {
-				late, delay = max(late, f.random.binomial(t.count-t.lost, fault.Rate)), delay+fault.Delay
+		for _, fault := range s.faults[l] {
+			if fault.Delay > 0 && fault.touches(t.hash, t.large, s.Now()) {
+				late, delay = max(late, s.random.binomial(t.count-t.lost, fault.Rate)), delay+fault.Delay
 			}
 		}
 	}

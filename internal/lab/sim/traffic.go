@@ -2,11 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
+	"sync"
 
 	"dropsight/internal/agent/trace"
 	"dropsight/internal/api"
-	"dropsight/internal/plan"
 	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
@@ -15,11 +16,12 @@ import (
 // Whether an agent is running, and which way its trains go, is for the caller to find out.
 type traffic struct {
 	*network
-	plan    *plan.Plan
 	racks   []rack  // as in the roster
 	all     weights // over sending racks
 	longest int     // probes in a train
-	below   map[end]weights
+
+	mu    sync.Mutex
+	below map[end]weights
 }
 
 // rack is hosts that have the same assignment.
@@ -57,17 +59,20 @@ func (w weights) draw(random random) int {
 	return i
 }
 
-func newTraffic(p *plan.Plan, n *network, hosts []*agent) (*traffic, error) {
-	roster := p.Roster().Racks
-	tr := &traffic{network: n, plan: p, racks: make([]rack, len(roster)), below: map[end]weights{}}
+// newTraffic gives each rack of a roster the assignment of its first host.
+func (w *world) newTraffic(roster [][]netip.Addr, assignment func(topology.DeviceID) api.Assignment) (*traffic, error) {
+	n, hosts := w.network, w.hosts
+	tr := &traffic{network: n, racks: make([]rack, len(roster)), below: map[end]weights{}}
 	for i, addrs := range roster {
 		r := &tr.racks[i]
 		for _, addr := range addrs {
 			host, _ := n.Owner(addr)
-			a := hosts[0].fleet.agents[host]
+			a := w.agents[host]
 			a.rack, r.hosts = i, append(r.hosts, a)
 		}
-		r.assignment = p.Assignment(r.hosts[0].id)
+		if r.assignment = assignment(r.hosts[0].id); len(r.assignment.Sources) == 0 {
+			return nil, fmt.Errorf("%s has been given nothing to probe", r.hosts[0].name)
+		}
 		r.meanTrain, _ = rotation.Means(r.assignment.Train, r.assignment.MTU-r.hosts[0].overhead)
 		tr.longest = max(tr.longest, r.assignment.Train)
 		r.rates, r.routes = make([]float32, len(roster)), make([]trace.Route, len(roster))
@@ -183,6 +188,8 @@ func (r *rack) total(sends bool) float64 {
 }
 
 func (tr *traffic) racksBelow(e end) weights {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
 	if tr.below[e] == nil {
 		var w weights
 		for i := range tr.racks {

@@ -20,8 +20,8 @@ type flow struct {
 	hash             uint64
 }
 
-func (f *Fleet) drawFlow(src, dst *agent) flow {
-	n := f.random.Uint64()
+func (s *shard) drawFlow(src, dst *agent) flow {
+	n := s.random.Uint64()
 	fl := flow{src: src, dst: dst, srcPort: ports.Sources().At(uint32(n)), dstPort: ports.Sinks().At(uint32(n >> 32))}
 	fl.hash = flowOf(src.id, dst.id, fl.srcPort, fl.dstPort)
 	return fl
@@ -32,7 +32,7 @@ func (fl *flow) tuple() api.Tuple {
 }
 
 func (fl *flow) path(buf []topology.LinkID) []topology.LinkID {
-	return fl.src.fleet.network.route(buf, fl.src.id, fl.dst.id, fl.hash)
+	return fl.src.shard.network.route(buf, fl.src.id, fl.dst.id, fl.hash)
 }
 
 // A train is one harmed window, from its sending until its receiver has reported it.
@@ -64,16 +64,16 @@ func (a *agent) shape(peer *agent, window uint32) (count, size int) {
 	return count, size + a.overhead
 }
 
-func (f *Fleet) newTrain(fl flow) *train {
+func (s *shard) newTrain(fl flow) *train {
 	t := &train{flow: fl}
-	t.count, t.size = fl.src.shape(fl.dst, f.random.Uint32())
+	t.count, t.size = fl.src.shape(fl.dst, s.random.Uint32())
 	t.large = t.size == fl.src.plan.MTU
 	return t
 }
 
 // send puts the train on the route that it has now.
-func (t *train) send() {
-	t.sent, t.senderRun, t.links = t.src.fleet.now, t.src.run, t.flow.path(t.room[:0])
+func (t *train) send(now api.Instant) {
+	t.sent, t.senderRun, t.links = now, t.src.run, t.flow.path(t.room[:0])
 }
 
 func (t *train) urgency() wire.Urgency {

@@ -75,7 +75,7 @@ func (f *Fleet) takeOutCable(random random, converge time.Duration) {
 	for f.network.HostLink(l) {
 		l = topology.LinkID(random.IntN(len(f.faults)))
 	}
-	if slices.ContainsFunc(f.outages[l], span{at, at + length}.overlaps) {
+	if f.standsOn(l) || slices.ContainsFunc(f.outages[l], span{at, at + length}.overlaps) {
 		return
 	}
 	f.rerouted++

@@ -27,12 +27,12 @@ type outages struct {
 // awaitAck follows a visit that ended with t, and whose first acknowledgement has not come.
 // The sender asks again with closers, and in the end reports the visit.
 func (a *agent) awaitAck(t *train) {
-	f, peer := a.fleet, t.dst
+	f, peer := a.shard, t.dst
 	var closer func()
 	closer = func() {
 		if peer.running() && f.reaches(a.id, peer.id) {
-			if f.now.Sub(t.sent) > unheardAfter && !peer.wasBlind(span{t.sent.Sub(origin), f.Now()}) {
-				peer.noteUnheard(a)
+			if f.now.Sub(t.sent) > unheardAfter && !peer.wasBlind(span{f.since(t.sent), f.Now()}) {
+				f.with(peer, func() { peer.noteUnheard(a) })
 			}
 			if f.reaches(peer.id, a.id) {
 				return
@@ -40,7 +40,7 @@ func (a *agent) awaitAck(t *train) {
 		}
 		if f.now.Sub(t.sent) < api.UnansweredAfter {
 			a.atTick(closerEvery, closer)
-		} else if !a.wasBlind(span{t.sent.Sub(origin), f.Now()}) {
+		} else if !a.wasBlind(span{f.since(t.sent), f.Now()}) {
 			a.noteUnanswered(t)
 		}
 	}
@@ -51,7 +51,7 @@ func (a *agent) awaitAck(t *train) {
 }
 
 func (a *agent) noteUnheard(sender *agent) {
-	now := a.fleet.now
+	now := a.shard.now
 	if i := slices.IndexFunc(a.unheard, func(u api.Unheard) bool { return u.Src == sender.addr }); i >= 0 {
 		a.unheard[i].Until = now
 	} else if len(a.unheard) < maxBatch {
@@ -61,7 +61,7 @@ func (a *agent) noteUnheard(sender *agent) {
 }
 
 func (a *agent) noteUnanswered(t *train) {
-	f := a.fleet
+	f := a.shard
 	news := f.now.Sub(a.silent[t.dst.rack]) > 32*time.Second
 	if a.silent[t.dst.rack] = f.now; len(a.unanswered) >= maxBatch && !news {
 		return
@@ -81,23 +81,25 @@ func (a *agent) reportOutages(now bool) {
 		if len(a.unanswered)+len(a.unheard) > 0 {
 			a.unsent.Unanswered, a.unsent.Unheard = append(a.unsent.Unanswered, a.unanswered...), append(a.unsent.Unheard, a.unheard...)
 			a.unanswered, a.unheard = nil, nil
-			a.flush()
+			a.carrier.flush()
 		}
 	}
 	if now {
 		report()
 	} else {
-		a.raise(&a.batches, firstBatchWait, min(max(time.Duration(len(a.fleet.hosts))*4*time.Millisecond, 2*time.Second), 16*time.Second), report)
+		a.raise(&a.batches, firstBatchWait, min(max(time.Duration(len(a.shard.hosts))*4*time.Millisecond, 2*time.Second), 16*time.Second), report)
 	}
 }
 
 // loseAcks follows the visits that get over a link until the given time, but are not acknowledged.
 func (f *Fleet) loseAcks(l topology.LinkID, until time.Duration) {
-	f.eachTrain(l, 1, until, func(t *train) {
-		if f.random.IntN(t.src.plan.Visit) == 0 && f.passes(t.links, t.hash) {
-			t.src.awaitAck(t)
-		}
-	})
+	for _, s := range f.shards {
+		s.eachTrain(l, 1, until, func(t *train) {
+			if s.random.IntN(t.src.plan.Visit) == 0 && s.passes(t.links, t.hash) {
+				s.with(t.src, func() { t.src.awaitAck(t) })
+			}
+		})
+	}
 }
 
 // cutHostLink adds what follows when a fault drops everything to or from a host.

@@ -23,31 +23,51 @@ const (
 	heardPeers = 4
 )
 
-// uplink sends an agent's heartbeats and reports.
-type uplink struct {
+// outbox is what an agent has for its heartbeats and reports.
+type outbox struct {
 	unsent              api.Report
 	unsaved             []*train // the losses in unsent
 	reports, background *rate.Limiter
-	held                bool // unsent waits for background
+	held, heldSettled   bool // unsent waits for background, or because it is no news
 	flushing            bool
+	flushed             api.Instant
 
 	warnings   []api.Hit
 	warned     []*train // the same
+	hurrying   bool     // a heartbeat is being brought forward for them
 	warnLimit  *rate.Limiter
 	warnGap    *rate.Limiter
 	heartbeats uint64
 	ratesSent  api.Instant
 }
 
-func newUplink() uplink {
-	return uplink{
+func newOutbox() outbox {
+	return outbox{
 		reports: rate.NewLimiter(reportRate, reportBurst), background: rate.NewLimiter(backgroundRate, backgroundBurst),
 		warnLimit: rate.NewLimiter(api.WarningRate, api.WarningBurst), warnGap: rate.NewLimiter(rate.Every(api.WarningGap), 1),
 	}
 }
 
+// directLine carries an agent's evidence to a simulated leader, at the pace of the real agent.
+type directLine struct {
+	*agent
+	fleet *Fleet
+}
+
+func (a directLine) checkIn() { a.heartbeat() }
+
+func (directLine) troubled(api.Cause, time.Duration) {}
+
+// finished sends results at once, in a heartbeat that has nothing else.
+func (a directLine) finished(results []api.TaskResult) {
+	if a.fleet.Now() >= a.cutUntil {
+		hb := &api.Heartbeat{Run: a.run, Roster: a.plan.Roster, Counters: a.counters(), Spare: a.spare(), Results: results}
+		a.fleet.takeHeartbeat(a.name, hb)
+	}
+}
+
 // heartbeat sends one, and schedules the next unless a warning comes first. Each pause is up to a tenth short.
-func (a *agent) heartbeat(warnings ...api.Hit) {
+func (a directLine) heartbeat(warnings ...api.Hit) {
 	f, pause := a.fleet, time.Second
 	if a.heartbeats++; f.Now() >= a.cutUntil {
 		pause = f.interval
@@ -61,21 +81,24 @@ func (a *agent) heartbeat(warnings ...api.Hit) {
 		}
 		a.routine = nil
 		f.takeHeartbeat(a.name, hb)
+		a.settled = f.settled
 	}
 	sent := a.heartbeats
 	a.atTick(pause-tick-f.random.within(pause/10), func() {
-		if a.heartbeats == sent {
+		if a.heartbeats == sent && a.hurrying {
 			a.heartbeat()
+		} else if a.heartbeats == sent {
+			a.heartbeat(a.takeWarnings()...)
 		}
 	})
 }
 
-func (a *agent) counters() api.Counters {
+func (a directLine) counters() api.Counters {
 	return api.Counters{Sent: a.heartbeats, Received: a.heartbeats}
 }
 
 func (a *agent) peersHeard() (peers []netip.Addr) {
-	f := a.fleet
+	f := a.shard
 	for range heardPeers {
 		if peer := f.traffic.peer(f.random, a, false); peer.running() && f.reaches(peer.id, a.id) {
 			peers = append(peers, peer.addr)
@@ -85,8 +108,8 @@ func (a *agent) peersHeard() (peers []netip.Addr) {
 }
 
 // whenAllowed calls do as soon as a limit has room.
-func (a *agent) whenAllowed(limit *rate.Limiter, do func()) {
-	f, run := a.fleet, a.run
+func (a directLine) whenAllowed(limit *rate.Limiter, do func()) {
+	f, run := a.shard, a.run
 	if wait := limit.ReserveN(f.now.Time(), 1).DelayFrom(f.now.Time()); wait > 0 {
 		a.atTick(wait, do)
 		return
@@ -98,52 +121,47 @@ func (a *agent) whenAllowed(limit *rate.Limiter, do func()) {
 	})
 }
 
-func (a *agent) warn(t *train, hit api.Hit) {
-	if a.warnings, a.warned = append(a.warnings, hit), append(a.warned, t); len(a.warnings) > 1 {
+func (a directLine) warn(t *train, hit api.Hit) {
+	if a.warnings, a.warned = append(a.warnings, hit), append(a.warned, t); a.hurrying || !a.settled.Urgent(a.warnings) {
 		return
 	}
+	a.hurrying = true
 	send := func() {
-		n := min(len(a.warnings), api.MaxWarnings)
-		for _, t := range a.warned[:n] {
-			t.told = t.told || a.fleet.Now() >= a.cutUntil
-		}
-		a.heartbeat(a.warnings[:n]...)
-		a.warnings, a.warned = nil, nil
+		a.hurrying = false
+		a.heartbeat(a.takeWarnings()...)
 	}
 	a.whenAllowed(a.warnLimit, func() { a.whenAllowed(a.warnGap, send) })
 }
 
+func (a directLine) takeWarnings() []api.Hit {
+	n := min(len(a.warnings), api.MaxWarnings)
+	for _, t := range a.warned[:n] {
+		t.told = t.told || a.shard.Now() >= a.cutUntil
+	}
+	warnings := a.warnings[:n]
+	a.warnings, a.warned = nil, nil
+	return warnings
+}
+
 // flush reports the unsent evidence. A report waits in the spool while the agent is cut off, and outlives a kill.
-func (a *agent) flush() {
+func (a directLine) flush() {
 	if a.flushing {
 		return
 	}
-	if now := a.fleet.now.Time(); evidence.Background(&a.unsent) && !a.background.AllowN(now, 1) {
-		if !a.held {
-			a.held = true
-			a.atTick(time.Duration((1-a.background.TokensAt(now))/backgroundRate*float64(time.Second)), func() {
-				if a.held = false; len(a.unsent.Hits) > 0 {
-					a.flush()
-				}
-			})
-		}
+	if wait := a.flushed.Add(api.SettledWait).Sub(a.shard.now); wait > 0 && a.settled.MayWait(&a.unsent) {
+		a.hold(&a.heldSettled, wait)
+		return
+	}
+	if now := a.shard.now.Time(); evidence.Background(&a.unsent) && !a.background.AllowN(now, 1) {
+		a.hold(&a.held, time.Duration((1-a.background.TokensAt(now))/backgroundRate*float64(time.Second)))
 		return
 	}
 	a.flushing = true
 	a.whenAllowed(a.reports, func() {
-		f, r, trains := a.fleet, a.unsent, a.unsaved
-		a.unsent, a.unsaved, a.flushing = api.Report{}, nil, false
+		f := a.fleet
+		r, trains := a.takeEvidence()
+		a.flushing, a.flushed = false, f.now
 		r.ID.Run, r.Agent, r.At, r.Wall = a.run, a.name, f.now.Add(a.offset), a.wall(f.now)
-		from := f.now.Add(-ledger.Grace)
-		for _, t := range trains {
-			t.reported, from = true, min(from, t.sent)
-		}
-		for _, u := range r.Unanswered {
-			from = min(from, u.At)
-		}
-		if len(r.Hits)+len(r.Unanswered)+len(r.Unheard) > 0 {
-			r.Tallies = a.tally(from.Add(-tallyLead), func(t *train) bool { return t.reported })
-		}
 		if len(r.Hits) > detailedHits {
 			r.Hits = evidence.MergeHits(r.Hits, detailedHits)
 		}
@@ -154,4 +172,34 @@ func (a *agent) flush() {
 			f.save(r)
 		})
 	})
+}
+
+// hold has the unsent hits flushed after a while, unless they are held already.
+func (a directLine) hold(held *bool, wait time.Duration) {
+	if *held {
+		return
+	}
+	*held = true
+	a.atTick(wait, func() {
+		if *held = false; len(a.unsent.Hits) > 0 {
+			a.flush()
+		}
+	})
+}
+
+// takeEvidence returns what is unsent, with the tallies of its time, and the trains whose losses are in it.
+func (a *agent) takeEvidence() (r api.Report, trains []*train) {
+	r, trains = a.unsent, a.unsaved
+	a.unsent, a.unsaved = api.Report{}, nil
+	from := a.shard.now.Add(-ledger.Grace)
+	for _, t := range trains {
+		t.reported, from = true, min(from, t.sent)
+	}
+	for _, u := range r.Unanswered {
+		from = min(from, u.At)
+	}
+	if len(r.Hits)+len(r.Unanswered)+len(r.Unheard) > 0 {
+		r.Tallies = a.tally(from.Add(-tallyLead), func(t *train) bool { return t.reported })
+	}
+	return r, trains
 }

@@ -73,14 +73,14 @@ func (h *host) Read(bool, []hostnet.Sighting, hostnet.Holding) (hostnet.Reading,
 func (h *host) Send(out wire.Outgoing) error {
 	var refused, shed bool
 	h.locked(func() {
-		refused = h.nic.refused > 0 && h.rng.Float64() < h.nic.refused
+		refused = h.nic.refused > 0 && h.refusals.For(time.Now(), nil).Float64() < h.nic.refused
 		shed = !refused && h.nic.shape(len(out.Payload))
 	})
 	if refused {
 		return syscall.EPERM
 	}
 	if !shed && !h.gone() {
-		h.frame = packet.Offloaded(h.frame, out.Tuple, out.DSCP<<2, out.TTL, out.Payload, out.Segment).Frame
+		h.frame = packet.Offloaded(h.frame, out.Tuple, out.TOS(), out.TTL, out.Payload, out.Segment).Frame
 		h.send(h.nic.device, h.frame)
 	}
 	return nil
@@ -109,8 +109,10 @@ func (h *host) Every(interval time.Duration, tick func() (time.Duration, bool)) 
 		}
 		var late time.Duration
 		h.locked(func() {
-			if late = time.Duration(h.rng.ExpFloat64() * float64(meanWakeUp)); h.rng.Float64() < h.stalls*interval.Seconds() {
-				late += h.draw(longestStall)
+			rng := h.wakeUps.For(due, nil)
+			late = time.Duration(rng.ExpFloat64() * float64(meanWakeUp))
+			if rng.Float64() < h.stalls*interval.Seconds() {
+				late += time.Duration(rng.Int64N(int64(longestStall)))
 			}
 		})
 		time.Sleep(time.Until(due) + late)

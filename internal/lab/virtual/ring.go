@@ -42,7 +42,9 @@ func (w *world) deliver(device int, frame []byte) bool {
 	}
 	m := w.devices[device]
 	if m != nil && m.nic.ring != nil {
-		m.nic.ring.add(frame, time.Now().Add(transit+w.draw(jitter)))
+		now := time.Now()
+		late := time.Duration(m.transits.ForFrame(now, frame).Int64N(int64(jitter)))
+		m.nic.ring.add(frame, now.Add(transit+late))
 	}
 	return m != nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -17,6 +16,7 @@ import (
 	"time"
 
 	"dropsight/internal/lab"
+	"dropsight/internal/lab/fabric/dice"
 	"dropsight/internal/lab/scenario"
 	"dropsight/internal/lab/score"
 )
@@ -77,14 +77,11 @@ func inTest(f func(*testing.T)) {
 func play(ctx context.Context, s *scenario.Scenario, o Options, disks string) (*score.Score, error) {
 	time.Sleep(time.Until(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)))
 	go collectGarbage()
-	for range o.Variant {
-		rand.Uint64() // each goroutine seeds those that it starts
-	}
 	level := slog.LevelInfo
 	if o.Debug {
 		level = slog.LevelDebug
 	}
-	w := newWorld(s.Seed+o.Variant, o.Stalls, level)
+	w := newWorld(dice.Seed(s.Seed, o.Variant), o.Stalls, level)
 	w.inBand = s.InBand()
 	result, err := lab.RunOn(ctx, &set{world: w, scenario: s, disks: disks}, s, o.Options)
 	logs := filepath.Join(o.Out, "logs")

@@ -61,13 +61,13 @@ func (s *set) Build(harm func(fabric.Harm), crashed func(string, error)) (fabric
 
 	for _, d := range c.Agents {
 		m := s.add(c.Devices[d].Name, s.disks, s.runAgent)
-		m.nic = nic{device: d, addrs: c.Devices[d].Addrs, phase: s.draw(time.Second)}
+		m.nic = nic{device: d, addrs: c.Devices[d].Addrs, phase: s.draw(time.Second, m.name, "phase")}
 		if s.inBand {
 			m.addr = m.nic.addrs[0]
 		}
 		s.devices[d], s.agents, config.Hosts = m, append(s.agents, m), append(config.Hosts, fabric.Host{Name: m.name})
 	}
-	direct, err := fast.NewDirect(config, s.deliver)
+	direct, err := fast.NewDirect(config, s.seed, s.deliver)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -88,7 +88,6 @@ func (s *set) runCollector(ctx context.Context, p *process) error {
 		Topology: t, Retention: collector.DefaultRetention(),
 		Options: fleet.Options{
 			Profile: sc.Profile, MTU: sc.Topology.MTU, Classes: sc.Classes, Port: api.DefaultPort, Tick: fabric.Millis(sc.TickMS), Train: sc.Train,
-			Mapped: os.Getenv("DROPSIGHT_LOCATOR") == "mapped",
 		},
 	}, listener)
 }

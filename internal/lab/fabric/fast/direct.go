@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"dropsight/internal/lab/fabric"
+	"dropsight/internal/lab/fabric/dice"
 )
 
 // Direct is the fast fabric for hosts in this process, which send by a call and need no devices.
@@ -13,17 +14,19 @@ type Direct struct {
 
 	turn   sync.Mutex // one frame is carried at a time
 	walker *walker    // nil once closed
+	fates  *dice.Cup
 	alarm  *time.Timer
 }
 
 // NewDirect returns a fabric that hands each arriving frame to deliver, which must copy what it keeps.
-func NewDirect(config fabric.Config, deliver func(host int, frame []byte) bool) (*Direct, error) {
+// A frame's fate follows from luck, its five-tuple and the time when it is sent.
+func NewDirect(config fabric.Config, luck uint64, deliver func(host int, frame []byte) bool) (*Direct, error) {
 	config, err := config.Resolved()
 	if err != nil {
 		return nil, err
 	}
-	d := &Direct{network: newNetwork(config, deliver, config.Harm)}
-	d.walker = d.newWalker()
+	d := &Direct{network: newNetwork(config, deliver, config.Harm), fates: dice.NewCup(luck, "fates")}
+	d.luck, d.walker = luck, d.newWalker()
 	d.alarm = time.AfterFunc(time.Hour, func() { d.Send(0, nil) })
 	return d, nil
 }
@@ -36,7 +39,9 @@ func (d *Direct) Send(host int, frame []byte) {
 	if w == nil {
 		return
 	}
-	w.release(time.Now())
+	now := time.Now()
+	w.release(now)
+	w.follow(drawFate(d.fates.ForFrame(now, frame)))
 	w.enter(host, frame)
 	if len(w.held) > 0 {
 		d.alarm.Reset(time.Until(w.held[0].due))

@@ -57,7 +57,7 @@ func (q *queue) fill(to time.Time) {
 
 // enqueue drops the packets of f that find the queue full, and delays the others.
 func (w *walker) enqueue(f *flight, link int, s *site, rest []site) {
-	if wait, loss := s.queue.offer(time.Now(), w.rng); wait > 0 {
+	if wait, loss := s.queue.offer(time.Now(), s.spells); wait > 0 {
 		rest = append([]site{{fault: s.fault, chance: loss}, {fault: s.fault, queued: wait}}, rest...)
 	}
 	w.suffer(f, link, rest)

@@ -36,11 +36,7 @@ func (r *router) next(d, host int, key []byte) int {
 	if len(group) == 1 {
 		return group[0]
 	}
-	hash := r.hashUp[d]
-	if group[0]%2 == 1 {
-		hash = r.hashDown[d]
-	}
-	h := hash(key)
+	h := r.hashOf(d, group)(key)
 	var buf [64]int
 	live, style := r.Live(group, host, buf[:])
 	link := group[h%uint32(len(group))]
@@ -59,6 +55,13 @@ func (r *router) next(d, host int, key []byte) int {
 		}
 	}
 	return link
+}
+
+func (r *router) hashOf(d int, group []int) hashFunc {
+	if group[0]%2 == 1 {
+		return r.hashDown[d]
+	}
+	return r.hashUp[d]
 }
 
 // weighted picks a member by weighted rendezvous hashing. Under Modulo, every flow is hashed again.

@@ -11,17 +11,17 @@ import (
 	"dropsight/internal/lab/fabric"
 )
 
-const tunName = "eth0"
+const tunName = fabric.HostDevice
 
 // queueLen is how many frames of one host may wait for a forwarder. The hosts share a budget,
 // so that a lab which is overloaded drops packets, and says so, before it runs out of memory.
-func queueLen(c fabric.Config) int {
+func queueLen(c fabric.Config, hosts int) int {
 	const least, most = 2048, 1<<15 - 1 // the kernel allows no more
 	budget := 1 << 18                   // trains of about 9 KB
 	if c.NoOffloads {
 		budget *= 16
 	}
-	return min(max(budget/len(c.Hosts), least), most)
+	return min(max(budget/hosts, least), most)
 }
 
 // tun is a host's interface. It vanishes when fd is closed.
@@ -33,7 +33,7 @@ type tun struct {
 	overflowed uint64          // as last read
 }
 
-func openTUN(c fabric.Config, h fabric.Host) (*tun, error) {
+func openTUN(c fabric.Config, h fabric.Host, queue int) (*tun, error) {
 	t := &tun{name: h.Name, fd: -1}
 	t.host, _ = c.Clos.Named(h.Name)
 	err := fabric.Inside(h.Netns, func() (err error) {
@@ -43,7 +43,7 @@ func openTUN(c fabric.Config, h fabric.Host) (*tun, error) {
 		return t.create(!c.NoOffloads)
 	})
 	if err == nil {
-		err = t.configure(c.Clos.Devices[t.host].Addrs, c.Clos.Spec.MTU, queueLen(c))
+		err = t.configure(c.Clos.Devices[t.host].Addrs, c.Clos.Spec.MTU, queue)
 	}
 	if err != nil {
 		t.close()

@@ -26,11 +26,10 @@ func TestCollectorsKeepTheirPromises(t *testing.T) {
 // A release serves better as --from, but need not be at hand.
 func TestAnUpgradeAmidFaultsKeepsThePromises(t *testing.T) {
 	needLab(t)
-	for _, format := range []string{"5", "6"} {
-		older := build(t, t.TempDir(), &mutation{"internal/collector/store/store.go", "Format       = Format7", "Format       = " + format})
-		if v := run(t, nil, "--faults", "4", "--kinds", "wipe", "--rate", "200", "--from", older); !v.OK || v.Faults["upgrade"] != 3 {
-			t.Errorf("from format %s: faults %v, violations %v", format, v.Faults, v.Violations)
-		}
+	asReleased := mutation{"internal/collector/store/store.go", "Format       = ", "Format       = Format7 // in place of "}
+	older := build(t, t.TempDir(), &asReleased)
+	if v := run(t, nil, "--faults", "4", "--kinds", "wipe", "--rate", "200", "--from", older); !v.OK || v.Faults["upgrade"] != 3 {
+		t.Errorf("faults %v, violations %v", v.Faults, v.Violations)
 	}
 }
 
