@@ -478,6 +478,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [slow-hosts-named-an-uplink](slow-hosts-named-an-uplink.md) | Hosts that were held up together got their rack's link named |
 | [four-wrong-places](four-wrong-places.md) | What a fresh seed showed after the last fix (two are open) |
 | [backlog-after-the-pool](backlog-after-the-pool.md) | A late backlog named its own host's link |
+| [a-few-merged-hits](a-few-merged-hits.md) | A few merged hits of a backlog named a healthy host's link |
 | [two-ports-listed-their-uplinks](two-ports-listed-their-uplinks.md) | Lossy ports of two hosts listed their leaf's uplinks |
 | [all-ports-of-a-rack](all-ports-of-a-rack.md) | Faults on most or all of a rack's ports blamed its uplinks or its leaf (partly open) |
 | [forgotten-as-it-closed](forgotten-as-it-closed.md) | After a long partition, each backlog paged again |
@@ -492,6 +493,65 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [skipped-locator-cases](skipped-locator-cases.md) | Ten of the locator's cases were skipped |
 | [tests-on-two-cores](tests-on-two-cores.md) | The README's test command failed on 2 cores |
 | [history-with-operations](history-with-operations.md) | An operator's work in the history check |
+
+## Since version 0.6.0
+
+| file | subject |
+|---|---|
+| [an-old-ethernet-address-that-is-kept](an-old-ethernet-address-that-is-kept.md) | A switch that keeps a host's old Ethernet address |
+| [backing-off](backing-off.md) | Agents back off from overloaded collectors |
+| [balancing-the-books](balancing-the-books.md) | Harm that belonged to no finding, or to the wrong one |
+| [confirming-a-place](confirming-a-place.md) | Confirming a place |
+| [counted-rates](counted-rates.md) | Rates are counted second by second, and growth pages again |
+| [doubtful-loss](doubtful-loss.md) | Doubtful loss, a third kind of evidence |
+| [each-switch-by-itself](each-switch-by-itself.md) | What one switch's replies show |
+| [follow-ups-beside-standing-faults](follow-ups-beside-standing-faults.md) | A new fault got no follow-ups beside standing ones |
+| [hook-counted-lossy-siblings](hook-counted-lossy-siblings.md) | The drain hook moved traffic onto worse links |
+| [lab-forwarder-cost](lab-forwarder-cost.md) | What the forwarders could still save |
+| [lab-in-parts](lab-in-parts.md) | One lab on several machines |
+| [lldp-of-switches](lldp-of-switches.md) | LLDP from EOS, NX-OS and Junos |
+| [measured-at-another-time](measured-at-another-time.md) | Places that rested on what was measured at another time |
+| [old-flips-moved-to-a-healthy-link](old-flips-moved-to-a-healthy-link.md) | A minute after a fault, some of its flips moved to a healthy link |
+| [one-answer-for-a-drain](one-answer-for-a-drain.md) | One answer for a drain, and what comes first |
+| [one-locator](one-locator.md) | One locator |
+| [one-played-agent](one-played-agent.md) | One agent for simulations and for load |
+| [parts-on-real-machines](parts-on-real-machines.md) | The lab in parts, on real machines |
+| [proof-for-every-first-agent](proof-for-every-first-agent.md) | Proof of an address for every first agent |
+| [refused-and-slow-reports](refused-and-slow-reports.md) | Reports that are refused, and links that are too slow |
+| [replaying-the-leader](replaying-the-leader.md) | Replaying the leader's inputs |
+| [review-from-findings](review-from-findings.md) | A review from findings |
+| [revocations-outlive-a-restore](revocations-outlive-a-restore.md) | Revocations outlive a restore |
+| [rotation-by-present-revocations](rotation-by-present-revocations.md) | A key rotation goes by the revocations in force |
+| [separate-random-streams](separate-random-streams.md) | Separate random streams in the virtual lab |
+| [switches-out-of-answers](switches-out-of-answers.md) | A switch that is out of answers seemed to get no traffic |
+| [timeline-lost-a-second-pause](timeline-lost-a-second-pause.md) | The timeline lost a pause of all collectors |
+| [tracing-a-real-connection](tracing-a-real-connection.md) | Tracing a real connection |
+| [why-the-mapped-locator-went](why-the-mapped-locator-went.md) | Why the mapped locator went |
+| [every-dark-rack-pages](every-dark-rack-pages.md) | A rack without power could go without a page |
+| [verify-sweep](verify-sweep.md) | `verify` sweeps many five-tuples |
+| [verify-full-size](verify-full-size.md) | `verify` passed a link that lost full-size packets |
+| [a-census-for-the-cold-start](a-census-for-the-cold-start.md) | A census for the cold start |
+| [a-ledger-of-settled-faults](a-ledger-of-settled-faults.md) | A ledger for the faults that go on |
+| [a-player-for-large-fleets](a-player-for-large-fleets.md) | A player for large fleets |
+| [a-second-opinion-on-a-dead-link](a-second-opinion-on-a-dead-link.md) | A second opinion on a dead link |
+| [a-thousand-agents-in-parts](a-thousand-agents-in-parts.md) | 1,000 and 4,000 real agents on several machines |
+| [a-thousand-on-one-machine](a-thousand-on-one-machine.md) | 1,000 agents on one machine |
+| [agent-cost-in-a-fleet](agent-cost-in-a-fleet.md) | What an agent can still save in a fleet |
+| [blackouts-that-recur](blackouts-that-recur.md) | Blackouts that recur seconds apart |
+| [compact-reports](compact-reports.md) | Compact reports, and a faster codec |
+| [deciding-only-what-is-new](deciding-only-what-is-new.md) | Deciding only what is new |
+| [discovery](discovery.md) | Finding the cabling by traces |
+| [faint-loss-by-the-day](faint-loss-by-the-day.md) | Each link's faint loss, by the day |
+| [hidden-by-a-heavier-fault](hidden-by-a-heavier-fault.md) | `between` was clean after a finding that ended early |
+| [lab-express](lab-express.md) | Leaving unharmed trains to the kernel |
+| [one-cause-or-several](one-cause-or-several.md) | Three ways to a healthy link, and what now stops each |
+| [one-stream](one-stream.md) | One stream for each agent |
+| [orders-as-changes](orders-as-changes.md) | Orders as changes |
+| [queues-that-every-loss-meets](queues-that-every-loss-meets.md) | Queues that every loss meets |
+| [the-same-answers-sooner](the-same-answers-sooner.md) | The same answers, sooner |
+| [traces-overrule-the-file](traces-overrule-the-file.md) | Traces overrule the topology file |
+| [verify-in-batches](verify-in-batches.md) | Testing a switch in batches |
+| [what-a-large-fleet-costs-the-leader](what-a-large-fleet-costs-the-leader.md) | What a large fleet costs the leader |
 
 ## Version 0.1.0
 
