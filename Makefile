@@ -1,7 +1,7 @@
 # make           dropsight and dropsight-agent for this machine, in bin/
 # make install   the same into $(PREFIX)/bin
 # make virtual   the lab in virtual time, as bin/dropsight-virtual
-# make release   static binaries and Debian packages for amd64 and arm64, in dist/
+# make release   static binaries, Debian packages and RPMs for amd64 and arm64, in dist/
 
 PREFIX ?= /usr/local
 ARCHES ?= amd64 arm64
@@ -38,5 +38,6 @@ release: binary
 		GOOS=linux GOARCH=$$arch $(build) $(tags.$(name)) -o bin/package/$(name) ./cmd/$(name); \
 		cp bin/package/$(name) dist/$(name)-linux-$$arch; \
 		ARCH=$$arch VERSION=$(version) $(nfpm) package --config deploy/package/$(name)/nfpm.yaml --packager deb --target dist/; \
+		ARCH=$$arch VERSION=$(subst -,.,$(version)) $(nfpm) package --config deploy/package/$(name)/nfpm.yaml --packager rpm --target dist/; \
 	) done
 	cd dist && sha256sum dropsight* >SHA256SUMS

@@ -6,9 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
-	"os"
-	"runtime/debug"
 	"slices"
 	"strings"
 
@@ -41,20 +40,21 @@ func nodeFlags() []cli.Flag {
 		credentialsFlag(),
 		&cli.StringFlag{Name: "agent-ca", Usage: "also admit agents with hosts' certificates from the authorities in `FILE`", TakesFile: true, Sources: env("agent-ca")},
 		&cli.BoolFlag{Name: "trust-disk", Usage: "go on although too few other nodes answer; saved reports are lost if this disk is out of date", Sources: env("trust-disk")},
+		&cli.StringFlag{Name: "tapes", Hidden: true, Sources: env("tapes")},
 		&cli.BoolFlag{Name: "debug", Usage: "log elections and refused connections in detail", Sources: env("debug")},
 	}
 }
 
 func fleetFlags() []cli.Flag {
 	return []cli.Flag{
-		&cli.StringFlag{Name: "topology", Usage: "the topology `FILE` of a group that has none yet; without one, findings name five-tuples and hops but no port", TakesFile: true, Sources: env("topology")},
+		&cli.StringFlag{Name: "topology", Usage: "the topology `FILE` of a group that has none yet; without one, traces find the cabling", TakesFile: true, Sources: env("topology")},
 		&cli.StringFlag{Name: "probe-net", Usage: "without a topology, probe each agent's address in this `PREFIX`", DefaultText: "the address it connects from", Sources: env("probe-net")},
 		&cli.StringFlag{Name: "profile", Usage: "standard or precise", Value: plan.Standard, Sources: env("profile")},
 		&cli.FloatFlag{Name: "max-mbit", Usage: "the most `MBIT`/s that any host sends, tests included", DefaultText: "as the profile needs", Sources: env("max-mbit")},
 		traceRateFlag(),
 		&cli.FloatFlag{Name: "critical-loss", Usage: "loss from this `FRACTION` of packets is critical, and less is a warning", Value: 0.0001, Sources: env("critical-loss")},
 		&cli.IntFlag{Name: "mtu", Usage: "the IP length of full-size probes, in `BYTES`", DefaultText: "1500", Sources: env("mtu")},
-		&cli.IntSliceFlag{Name: "classes", Usage: "the `DSCP` values to probe", DefaultText: "0", Sources: env("classes")},
+		classesFlag(),
 		&cli.Uint16Flag{Name: "probe-port", Usage: fmt.Sprintf("the first of the %d UDP ports that probes use", api.PortSpan), Value: api.DefaultPort, Sources: env("probe-port")},
 		&cli.StringFlag{Name: "locator", Value: "search", Hidden: true, Sources: env("locator")},
 		&cli.DurationFlag{Name: "tick", Hidden: true, Sources: env("tick")},
@@ -77,9 +77,7 @@ func runCollector(ctx context.Context, cmd *cli.Command) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(300) // in a storm, each collection holds up acknowledgements
-	}
+	go paceGarbage(ctx)
 	listener, err := collector.Listen(ctx, cmd.String("listen"))
 	if err != nil {
 		return err
@@ -92,12 +90,13 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 		Address:   cmp.Or(cmd.String("advertise"), cmd.String("listen")),
 		Peers:     strings.Fields(strings.Join(cmd.StringSlice("peers"), " ")),
 		Dir:       cmd.String("data"),
+		Tapes:     cmd.String("tapes"),
 		TrustDisk: cmd.Bool("trust-disk"),
 		Log:       slog.Default(),
 		Options: fleet.Options{
-			Profile: cmd.String("profile"), MTU: cmd.Int("mtu"), Classes: cmd.IntSlice("classes"),
+			Profile: cmd.String("profile"), MTU: cmd.Int("mtu"),
 			Port: cmd.Uint16("probe-port"), Tick: cmd.Duration("tick"), Train: cmd.Int("train"), MaxMbit: cmd.Float("max-mbit"),
-			TraceRate: cmd.Float("trace-rate"), Mapped: cmd.String("locator") == "mapped",
+			TraceRate: cmd.Float("trace-rate"),
 		},
 		Retention: store.Retention{
 			ReportAge: cmd.Duration("report-age"), ReportBytes: int64(cmd.Uint32("report-mib")) << 20,
@@ -107,8 +106,11 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 	if cmd.Args().Present() {
 		return cfg, fmt.Errorf("collector takes only flags, not %q", cmd.Args().First())
 	}
-	if name := cmd.String("locator"); name != "search" && name != "mapped" {
-		return cfg, fmt.Errorf("--locator is search or mapped, not %q", name)
+	if cfg.Options.Classes, cfg.Options.ECT, err = parseClasses(cmd.StringSlice("classes")); err != nil {
+		return cfg, err
+	}
+	if name := cmd.String("locator"); name != "search" {
+		return cfg, fmt.Errorf("there is no locator %q, only the default one: remove --locator or DROPSIGHT_LOCATOR", name)
 	}
 	if r := cfg.Retention; r.ReportAge <= 0 || r.ReportBytes == 0 || r.FindingAge <= 0 || r.FindingBytes == 0 {
 		return cfg, errors.New("--report-age, --report-mib, --finding-age and --finding-mib must be above zero")
@@ -135,6 +137,7 @@ func collectorConfig(cmd *cli.Command) (cfg collector.Config, err error) {
 			return cfg, fmt.Errorf("--probe-net: %w", err)
 		}
 	}
+	cfg.LookUp = net.DefaultResolver.LookupAddr
 	if path := cmd.String("topology"); path != "" {
 		if err := cfg.ReadTopology(path); err != nil {
 			return cfg, err

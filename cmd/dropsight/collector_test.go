@@ -109,3 +109,9 @@ func TestOperatorCommands(t *testing.T) {
 	o.serve("--listen " + b + " --data c")
 	o.run("reports --json", saved)
 }
+
+func TestTheMappedLocatorIsRefusedWithTheUpgradeStep(t *testing.T) {
+	o := operator{t}
+	t.Chdir(t.TempDir())
+	o.run("collector --credentials collector.pem --data data --listen "+o.freeAddress()+" --locator mapped", "remove --locator")
+}

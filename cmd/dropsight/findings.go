@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -32,6 +34,9 @@ func findingsCommand() *cli.Command {
 			&cli.StringFlag{Name: "kind", Usage: "only one `KIND`: " + strings.Join(findingChoices()["kind"], ", "), Sources: env("kind")},
 			&cli.StringFlag{Name: "state", Usage: "only one `STATE`: open, closed or withdrawn", Sources: env("state")},
 			&cli.IntFlag{Name: "limit", Usage: "only the `N` that changed last", DefaultText: "all", Sources: env("limit")},
+			&cli.BoolFlag{
+				Name: "worst-first", Usage: "list the open ones in the order in which to take them", Sources: env("worst-first"),
+			},
 			&cli.BoolFlag{Name: "follow", Aliases: []string{"f"}, Usage: "keep printing changes; with --json, one finding a line", Sources: env("follow")},
 		),
 		ShellComplete: completeChoices(findingChoices()),
@@ -51,6 +56,9 @@ func runFindings(ctx context.Context, cmd *cli.Command) error {
 	if cmd.IsSet("limit") && (limit < 1 || limit > client.MaxLatest || cmd.Bool("follow")) {
 		return fmt.Errorf("--limit takes a number from 1 to %d, and does not go with --follow", client.MaxLatest)
 	}
+	if cmd.Bool("worst-first") && (cmd.NArg() > 0 || cmd.Bool("follow") || cmd.Bool("csv")) {
+		return errors.New("--worst-first goes with neither an ID, --follow nor --csv")
+	}
 	one, list := render.Finding, render.Findings
 	if cmd.Bool("csv") {
 		if cmd.Bool("json") || cmd.Bool("follow") {
@@ -69,12 +77,30 @@ func runFindings(ctx context.Context, cmd *cli.Command) error {
 		return show(cmd, finding, err, one)
 	case cmd.Bool("follow"):
 		return followFindings(ctx, cmd, c, filter)
+	case cmd.Bool("worst-first"):
+		ranked, err := rankFindings(ctx, c, filter, limit)
+		return show(cmd, ranked, err, render.Ranking)
 	case limit > 0:
 		findings, err := c.Latest(ctx, filter, limit)
 		return show(cmd, findings, err, list)
 	}
 	findings, err := c.Findings(ctx, filter)
 	return show(cmd, findings, err, list)
+}
+
+// rankFindings returns the open findings, unless the filter asks for others. A limit above 0 keeps the most urgent.
+func rankFindings(ctx context.Context, c *client.Client, filter client.Filter, limit int) ([]api.Ranked, error) {
+	filter.State = cmp.Or(filter.State, api.Open)
+	findings, err := c.Findings(ctx, filter)
+	if err != nil {
+		return nil, err
+	}
+	var mutes []api.Mute
+	if err := c.Do(ctx, http.MethodGet, api.PathMutes, nil, &mutes); err != nil {
+		return nil, err
+	}
+	ranked := api.Rank(findings, mutes, clock.Wall())
+	return ranked[:min(len(ranked), cmp.Or(limit, len(ranked)))], nil
 }
 
 func followFindings(ctx context.Context, cmd *cli.Command, c *client.Client, filter client.Filter) error {

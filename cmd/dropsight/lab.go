@@ -8,8 +8,12 @@ import (
 
 func labCommand() *cli.Command {
 	return &cli.Command{
-		Name:     "lab",
-		Usage:    "run agents and collectors on a simulated fabric, inject faults and score the findings",
-		Commands: []*cli.Command{labRunCommand(), batch.Command(4, func(*cli.Command) []string { return []string{"lab", "run"} }), labUpCommand(), labInjectCommand(), labLoadCommand(), labHistoryCommand(), labSimulateCommand()},
+		Name:  "lab",
+		Usage: "run agents and collectors on a simulated fabric, inject faults and score the findings",
+		Commands: []*cli.Command{
+			labRunCommand(), batch.Command(4, func(*cli.Command) []string { return []string{"lab", "run"} }),
+			labReplayCommand(), labUpCommand(), labInjectCommand(), labLoadCommand(), labFrontCommand(), labHistoryCommand(),
+			labSimulateCommand(),
+		},
 	}
 }

@@ -41,6 +41,7 @@ func labSimulateCommand() *cli.Command {
 			list("threshold", 0, "score that a finding needs; 0 is the locator's"),
 			&cli.BoolFlag{Name: "tests", Value: true, Usage: "let the agents take part in the leader's tests", Sources: env("tests")},
 			&cli.BoolFlag{Name: "charge", Usage: "let the locator's calls take as long as they really do; no run then repeats", Sources: env("charge")},
+			&cli.BoolFlag{Name: "lived-in", Usage: "add an uneven background, standing faults and all kinds of trouble", Sources: env("lived-in")},
 			&cli.BoolFlag{Name: "switches", Usage: "put each fault on every link of a switch", Sources: env("switches")},
 			&cli.FloatFlag{Name: "imbalance", Usage: "most by which a link's ECMP weight is off 1, such as 0.3", Sources: env("imbalance")},
 			&cli.FloatFlag{Name: "step-up", Usage: "`FACTOR` by which the background grows halfway through", Sources: env("step-up")},
@@ -52,6 +53,7 @@ func labSimulateCommand() *cli.Command {
 			trouble("cable-downs", "like drains, but routes take up to 1 s to move"),
 			trouble("bursts", "of congestion on a link, for 1 to 50 ms"),
 			&cli.DurationFlag{Name: "warm-up", Value: 30 * time.Second, Usage: "time before a fleet's first fault", Sources: env("warm-up")},
+			&cli.DurationFlag{Name: "failover", Usage: "`TIME` at which each fleet's leader is replaced", Sources: env("failover")},
 			&cli.DurationFlag{Name: "every", Value: 500 * time.Millisecond, Usage: "time between faults in a fleet", Sources: env("every")},
 			&cli.DurationFlag{Name: "quiet", Usage: "time without faults to add to each fleet, to count false findings", Sources: env("quiet")},
 			&cli.IntFlag{Name: "fleets", Value: 8, Usage: "independent fleets to run in parallel", Sources: env("fleets")},
@@ -110,6 +112,7 @@ func simulatedCampaigns(cmd *cli.Command, t *topology.Topology) []sim.Campaign {
 		Fleets: cmd.Int("fleets"), Only: cmd.Int("only"), Faults: cmd.Int("faults"), Switches: cmd.Bool("switches"), StepUp: cmd.Float("step-up"),
 		WarmUp: cmd.Duration("warm-up"), Every: cmd.Duration("every"), Quiet: cmd.Duration("quiet"), Watch: cmd.Duration("watch"), Log: cmd.Root().ErrWriter,
 	}}
+	all[0].Failover = cmd.Duration("failover")
 	vary := func(flag string, set func(*sim.Campaign, float64)) {
 		var varied []sim.Campaign
 		for _, c := range all {
@@ -127,6 +130,9 @@ func simulatedCampaigns(cmd *cli.Command, t *topology.Topology) []sim.Campaign {
 	vary("follow-up", func(c *sim.Campaign, v float64) { c.FollowUp = int(v) })
 	vary("target", func(c *sim.Campaign, v float64) { c.Target = v })
 	vary("threshold", func(c *sim.Campaign, v float64) { c.Threshold = v })
+	for i := 0; cmd.Bool("lived-in") && i < len(all); i++ {
+		all[i].LiveIn()
+	}
 	return all
 }
 

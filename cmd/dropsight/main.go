@@ -74,6 +74,9 @@ func commands() []*cli.Command {
 		// Look.
 		findingsCommand(),
 		betweenCommand(),
+		pathCommand(),
+		impactCommand(),
+		reviewCommand(),
 		reportsCommand(),
 		statusCommand(),
 		uiCommand(),

@@ -41,6 +41,7 @@ func planCommand() *cli.Command {
 			&cli.IntFlag{Name: "mtu", Value: 1500, Usage: "IP length of full-size probes", Sources: env("mtu")},
 			&cli.FloatFlag{Name: "max-mbit", Usage: "the most `MBIT`/s that any host sends, tests included", DefaultText: "what the profile needs", Sources: env("max-mbit")},
 			traceRateFlag(),
+			classesFlag(),
 		},
 		Action: func(_ context.Context, cmd *cli.Command) error {
 			if cmd.NArg() != 1 {
@@ -51,9 +52,13 @@ func planCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
+			classes, ect, err := parseClasses(cmd.StringSlice("classes"))
+			if err != nil {
+				return err
+			}
 			p, err := plan.New(t, plan.Options{
 				Profile: cmd.String("profile"), Background: cmd.Float("background"), MTU: cmd.Int("mtu"), MaxMbit: cmd.Float("max-mbit"),
-				TraceRate: cmd.Float("trace-rate"),
+				TraceRate: cmd.Float("trace-rate"), Classes: classes, ECT: ect,
 			})
 			if err != nil {
 				return err

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 
 	"github.com/urfave/cli/v3"
 
+	"dropsight/internal/api"
 	"dropsight/internal/render"
 	"dropsight/internal/topology"
 	"dropsight/internal/topology/importer"
@@ -27,7 +29,7 @@ func topologyImportCommand() *cli.Command {
 			if cmd.NArg() == 0 {
 				return errors.New("give the files to import")
 			}
-			o := importer.Options{Format: cmd.String("format")}
+			o := importer.Options{Format: cmd.String("format"), Labels: api.Labels{}}
 			if o.Hosts, err = regexpFlag(cmd, "hosts"); err != nil {
 				return err
 			}
@@ -41,10 +43,17 @@ func topologyImportCommand() *cli.Command {
 			if err != nil {
 				return err
 			}
-			_, err = cmd.Root().Writer.Write(t.CSV())
-			return err
+			return writeWithLabels(cmd.Root().Writer, t.CSV(), o.Labels)
 		},
 	}
+}
+
+func writeWithLabels(w io.Writer, file []byte, labels api.Labels) error {
+	file, err := topology.WithLabels(file, labels)
+	if err == nil {
+		_, err = w.Write(file)
+	}
+	return err
 }
 
 // regexpFlag returns nil if the flag is empty.

@@ -92,7 +92,19 @@ func loadTopology(ctx context.Context, cmd *cli.Command) error {
 	for _, host := range loaded.Revoked {
 		fmt.Fprintf(cmd.Writer, "The new host %q is revoked, since it may be a revoked machine. `dropsight revoke --lift` lets it in.\n", host)
 	}
+	if err := loadLabels(ctx, c, file); err != nil {
+		fmt.Fprintln(cmd.ErrWriter, "dropsight: its extra columns were not kept as labels:", render.Inert(err.Error()))
+	}
 	return nil
+}
+
+// loadLabels leaves the collectors' labels as they are if the file has none.
+func loadLabels(ctx context.Context, c *client.Client, file []byte) error {
+	labels, err := topology.ParseLabels(file)
+	if err != nil || len(labels) == 0 {
+		return err
+	}
+	return c.Do(ctx, http.MethodPut, api.PathLabels, labels, nil)
 }
 
 // dryRun tells what only the collectors know of a load: whether they would refuse it, and whom it would revoke.
@@ -136,19 +148,4 @@ func topologyInUse(ctx context.Context, c *client.Client) (*topology.Topology, e
 		return nil, err
 	}
 	return topology.Parse(csv.Bytes())
-}
-
-func topologyShowCommand() *cli.Command {
-	return &cli.Command{
-		Name:  "show",
-		Usage: "print the topology that running collectors use",
-		Flags: connectFlags(),
-		Action: func(ctx context.Context, cmd *cli.Command) error {
-			c, err := connect(cmd, creds.Viewer)
-			if err != nil {
-				return err
-			}
-			return c.Do(ctx, http.MethodGet, api.PathTopology, nil, cmd.Writer)
-		},
-	}
 }

@@ -87,3 +87,11 @@ func TestADryRunForetellsRevocationsAndRefusals(t *testing.T) {
 	o.run("topology load --dry-run rack.csv", "error: the load would fail: ")
 	o.run("topology load rack.csv", "b, which is paused, may now be")
 }
+
+func TestTopologyShowPrintsTheLabelsThatWereLoaded(t *testing.T) {
+	o := operator{t}
+	defer o.serveRack()()
+	o.writeRack("peer_port\n", "peer_port,room\n", "swp1\n", "swp1,east\n")
+	o.run("topology load rack.csv", "")
+	o.run("topology show", "peer_port,room\na,host,eth0,198.18.0.2,tor,swp1,east\n")
+}

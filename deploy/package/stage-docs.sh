@@ -6,6 +6,6 @@
 set -eu
 rm -rf "$1"
 mkdir -p "$1"
-cp -r --parents README.md CHANGELOG.md docs deploy/grafana deploy/kubernetes deploy/netbox deploy/prometheus deploy/webhook "$1"
+cp -r --parents README.md CHANGELOG.md docs deploy/grafana deploy/helm deploy/kubernetes deploy/netbox deploy/prometheus deploy/webhook "$1"
 source='(\.\./)?(\.ci|bench|cmd|internal|journal|scenarios|LICENSE|Makefile)'
 sed -i -E "s!\[([^][]*)\]\($source[^)]*\)!\1!g" "$1"/*.md "$1"/docs/*.md

@@ -26,8 +26,8 @@ class NotYet(OSError):
     """The hook cannot tell now. dropsight sends the event again."""
 
 
-class Closed(Exception):
-    """The fault has stopped, and may come back."""
+class Later(Exception):
+    """The fault has stopped or is not confirmed. No event may come when that changes, so the hook looks again by itself."""
 
 
 def get(path):
@@ -41,7 +41,7 @@ def get(path):
             reply = connection.getresponse()
             if reply.status == 200:
                 return json.load(reply)
-            if reply.status == 404:
+            if reply.status in (404, 409):
                 return None
         except (OSError, http.client.HTTPException) as error:
             print(address, error, flush=True)
@@ -57,7 +57,7 @@ def record(link):
 
 
 def reminder(finding):
-    """Returns the file that marks a closed finding. dropsight sends none if it opens again before its alert resolves."""
+    """Returns the file that marks a finding to look at again, until its alert resolves."""
     return args.state / (".closed-" + urllib.parse.quote(finding["id"], safe=""))
 
 
@@ -79,28 +79,23 @@ def silenced(link):
 
 def objection(link, since):
     """Returns why the link must stay in service, or None. It counts on no cable that traces have not crossed both ways since then."""
-    if len(drained() - {record(link)}) >= args.most:
+    others = drained() - {record(link)}
+    if len(others) >= args.most:
         return f"{args.most} cables are drained already"
-    waited, now = time.monotonic() - since, get("/v1/fabric")
-    tier = {device["name"]: device["tier"] for device in now["devices"]}
-    ends = link["from_device"], link["to_device"]
-    if not all(tier.get(end) for end in ends):
+    waited = time.monotonic() - since
+    impact = get("/v1/impact?" + urllib.parse.urlencode({
+        "device": link["from_device"], "port": link["from_port"], "within": f"{waited:.3f}s",
+        "without": ",".join(urllib.parse.unquote(path.name) for path in others if ":" in path.name)}))
+    if not impact:
+        return "the topology does not have it, or the collectors are older than this hook"
+    drain = impact["drain"]
+    if link not in impact["links"]:
+        return "the topology has another cable at its port"
+    if any(cables.get("host") for cables in drain["left"]):
         return "it does not join two switches"
-    doubt = None
-    for near, far in ends, ends[::-1]:
-        ways = [p for p in now["ports"] if (near, tier[far]) in ((p["from_device"], tier[p["to_device"]]), (p["to_device"], tier[p["from_device"]]))]
-        group = set(map(record, ways))
-        if record(link) not in group:
-            return "the topology does not have it"
-        left = group - {record(link), *drained(), *(record(p) for p in ways if p.get("unwatched"))}
-        seen = left - {record(p) for p in ways if p.get("crossed_ago", waited) >= waited}
-        if len(left) < (needed := max(2, 0.75 * len(group))):
-            return f"{near} would keep only {len(left)} of {len(group)} links"
-        if len(seen) < needed:
-            doubt = f"traces show only {len(seen)} of {near}'s {len(group)} links to be in use besides"
-    if doubt and waited < PATIENCE:
-        raise NotYet(f"not draining {record(link).name} yet, because {doubt}")
-    return doubt
+    if drain.get("pending") and waited < PATIENCE:
+        raise NotYet(f"not draining {record(link).name} yet, because {drain['summary']}")
+    return None if drain["safety"] == "safe" else drain["summary"]
 
 
 def decide(event):
@@ -111,9 +106,11 @@ def decide(event):
     finding = get("/v1/findings/" + urllib.parse.quote(name, safe=""))
     link = faulty_link(finding)
     if link and finding["state"] == "closed":
-        raise Closed
+        raise Later("it has ended, unless it opens again")
     if not link or silenced(link):
         return print("not draining for", event["url"], "because it has ended, changed or gone quiet", flush=True)
+    if not finding.get("confirmed"):
+        raise Later("its place is not confirmed yet")
     path = record(link)
     if path.exists() and path.read_text().startswith("drained"):
         return
@@ -133,13 +130,13 @@ def decide_or_remember(event):
     try:
         decide(event)
         path.unlink(missing_ok=True)
-    except Closed:
+    except Later as why:
         if not path.exists():
-            print("not draining for", event["url"], "because it has ended, unless it opens again", flush=True)
+            print("not draining for", event["url"], "because", why, flush=True)
             path.write_text(event["url"])
 
 
-def watch_closed():
+def watch_reminders():
     while True:
         time.sleep(2)
         for path in list(args.state.glob(".closed-*")):
@@ -188,6 +185,6 @@ class Hook(http.server.BaseHTTPRequestHandler):
 
 
 args.state.mkdir(exist_ok=True)
-threading.Thread(target=watch_closed, daemon=True).start()
+threading.Thread(target=watch_reminders, daemon=True).start()
 host, port = args.listen.rsplit(":", 1)
 http.server.ThreadingHTTPServer((host, int(port)), Hook).serve_forever()

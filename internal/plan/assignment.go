@@ -30,6 +30,9 @@ func (p *Plan) prepareAssignments() {
 	p.roster.Version = string(digestOf(fmt.Append(nil, p.roster.Racks)))
 	o := p.Options
 	p.common = digestOf(fmt.Appendln(nil, p.roster.Version, o.Port, o.MTU, o.Classes, o.Tick, p.absent, p.MaxMbit, p.followUp))
+	if len(o.ECT) > 0 {
+		p.common = digestOf(fmt.Appendln(nil, p.common, o.ECT))
+	}
 }
 
 // Roster lists the addresses that carry probes, those of absent hosts included.
@@ -62,7 +65,7 @@ func (p *Plan) Version(host topology.DeviceID) string {
 func (p *Plan) groupAssignment(g *group) api.Assignment {
 	o := p.Options
 	a := api.Assignment{
-		Roster: p.roster.Version, Port: o.Port, MTU: o.MTU, Classes: o.Classes, Tick: o.Tick,
+		Roster: p.roster.Version, Port: o.Port, MTU: o.MTU, Classes: o.Classes, ECT: o.ECT, Tick: o.Tick,
 		Train: usualTrain, Visit: shortVisit, Absent: p.absent, MaxMbit: p.MaxMbit, FollowUp: p.followUp,
 	}
 	if g == nil {
@@ -83,9 +86,6 @@ func (p *Plan) groupAssignment(g *group) api.Assignment {
 	a.Train, a.Visit = g.cohort.train, g.cohort.visit
 	a.Inbound = math.Round(p.Receives(g.live[0]))
 	p.assignTracing(&a, p.Sends(g.live[0]), hops, widest)
-	if o.Mapped {
-		p.assignMapping(&a, g)
-	}
 	return a
 }
 
@@ -100,9 +100,6 @@ func (p *Plan) share(to *rack, rate float64, r *route) api.Share {
 func (p *Plan) groupDigest(g *group) digest {
 	a := p.groupAssignment(g)
 	content := fmt.Appendln(nil, a.Train, a.Visit, a.Inbound, a.TraceRate, a.TraceBurst, a.Survey, a.SurveyRate)
-	if a.Mapping != nil {
-		content = fmt.Appendln(content, *a.Mapping)
-	}
 	for _, source := range a.Sources {
 		content = fmt.Appendln(content, len(source.Shares))
 		for _, s := range source.Shares {

@@ -31,6 +31,7 @@ type Options struct {
 	Absent     []topology.DeviceID // hosts with no running agent
 	MTU        int
 	Classes    []int // DSCP values
+	ECT        []int // those of them whose probes are ECN-capable
 	Port       uint16
 	Tick       time.Duration
 	Train      int // by default the planner chooses, host by host
@@ -44,11 +45,6 @@ type Options struct {
 	// These replace what Background calls for, so that simulations can try other values. A negative FollowUp is none.
 	Target   float64
 	FollowUp int
-
-	// Mapped puts most probes on five-tuples whose paths are known, and has the locator for those decide.
-	// That one's work does not grow with the faults that a fleet already has. It is off until it has no more wrong
-	// places than the other; turn it on to compare them. See journal/locator-seam.md.
-	Mapped bool
 }
 
 // resolved checks o and fills in its defaults.
@@ -105,7 +101,6 @@ type Plan struct {
 	reserves  []float64 // by link
 	followUp  int
 	tracing   tracing
-	tiers     map[int]tierLoad
 	roster    api.Roster
 	common    digest    // of what all assignments share
 	standby   *sync.Map // routes, by their two racks
@@ -142,7 +137,6 @@ func New(t *topology.Topology, o Options) (*Plan, error) {
 
 	p.setLoads(ports, portOf)
 	p.setTracing()
-	p.setTierLoads()
 	p.prepareAssignments()
 	return p, nil
 }

@@ -8,13 +8,12 @@ import (
 
 // route describes the paths between two racks.
 type route struct {
-	hops     int       // switches on the way
-	keyHops  uint16    // as in api.Share
-	bundled  uint16    // likewise
-	paths    float64   // as sequences of switches
-	rarest   float64   // the share of five-tuples on the least likely one
-	widest   float64   // the largest share through one switch, other than the first and the last
-	widestAt []float64 // the same at each hop
+	hops    int     // switches on the way
+	keyHops uint16  // as in api.Share
+	bundled uint16  // likewise
+	paths   float64 // as sequences of switches
+	rarest  float64 // the share of five-tuples on the least likely one
+	widest  float64 // the largest share through one switch, other than the first and the last
 }
 
 // numberedTiers holds the tiers from and to which some parallel cable leads into a port with an address of its own.
@@ -40,7 +39,7 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing, numbered numbe
 	}
 	type reach struct{ paths, rarest, share float64 }
 	at := map[topology.DeviceID]reach{t.Links[stages[0][0].Link].From: {1, 1, 1}}
-	steps, widestAt := make([][]step, len(stages)), make([]float64, len(stages))
+	steps := make([][]step, len(stages))
 	widest, telling, bundled := 0.0, uint16(0), uint16(0)
 	for i, stage := range stages {
 		steps[i] = stepsOf(t, stage)
@@ -51,7 +50,6 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing, numbered numbe
 				to.rarest = rarest
 			}
 			next[s.to] = reach{to.paths + from.paths, to.rarest, to.share + s.share}
-			widestAt[i] = max(widestAt[i], next[s.to].share)
 			if s.cables > 1 && numbered[[2]int{t.Devices[s.from].Tier, t.Devices[s.to].Tier}] {
 				telling |= 1 << i
 			}
@@ -65,10 +63,7 @@ func newRoute(t *topology.Topology, stages [][]topology.Crossing, numbered numbe
 		at = next
 	}
 	end := at[steps[len(steps)-1][0].to]
-	return &route{
-		hops: len(stages) - 1, keyHops: keyHops(steps, telling), bundled: bundled,
-		paths: end.paths, rarest: end.rarest, widest: widest, widestAt: widestAt,
-	}
+	return &route{hops: len(stages) - 1, keyHops: keyHops(steps, telling), bundled: bundled, paths: end.paths, rarest: end.rarest, widest: widest}
 }
 
 // step is the crossings from one device to another. Parallel links are one way to a path.

@@ -28,6 +28,10 @@ type Summary struct {
 	// Floor is the smallest loss that every port with probes shows, if it lasts 2 s.
 	Floor float64 `json:"floor"`
 
+	// Classes are the DSCP values that share all those probes, and ECT those of them that are ECN-capable.
+	Classes []int `json:"classes"`
+	ECT     []int `json:"ect,omitempty"`
+
 	Hosts    int     `json:"hosts"` // that probe
 	Switches int     `json:"switches"`
 	Ports    int     `json:"ports"`
@@ -85,7 +89,7 @@ type PortSummary struct {
 func (p *Plan) Summary() Summary {
 	s := Summary{
 		Profile: p.Options.Profile, Background: p.Options.Background, Target: p.Target, Cap: p.Cap, MaxMbit: p.MaxMbit, MostMbit: p.mostMbit(),
-		TraceRate: p.Options.TraceRate, SurveySeconds: p.surveySeconds(),
+		TraceRate: p.Options.TraceRate, SurveySeconds: p.surveySeconds(), Classes: p.Options.Classes, ECT: p.Options.ECT,
 		Ports: len(p.topo.Links), Paths: p.paths(), Racks: []RackSummary{}, Unprobed: []string{}, Uncrossed: []string{}, WhyUnprobed: map[string]string{},
 	}
 	for id, d := range p.topo.Devices {

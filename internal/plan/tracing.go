@@ -46,8 +46,18 @@ func (p *Plan) setTracing() {
 		if d.Host {
 			continue
 		}
+		var through, turning float64
+		for _, l := range d.In {
+			through += p.loads[l]
+			switch peer := p.topo.Devices[p.topo.Links[l].From].Tier; {
+			case peer < d.Tier:
+				turning += p.loads[l]
+			case peer > d.Tier:
+				turning -= p.loads[p.topo.Links[l].Reverse]
+			}
+		}
 		// A switch gets every question about hits on paths that turn at it, and its part of full traces of the others.
-		through, turning := p.switchLoad(&d)
+		turning = max(0, turning)
 		if through > 0 {
 			p.tracing.replies = min(p.tracing.replies, hitShare*switchReplies/(turning+(through-turning)/hops))
 			p.tracing.surveys = min(p.tracing.surveys, surveyShare*switchReplies/through)
@@ -57,20 +67,6 @@ func (p *Plan) setTracing() {
 			p.tracing.replies = min(p.tracing.replies, switchReplies*hops/p.sentBelow(topology.DeviceID(id), map[topology.DeviceID]bool{}))
 		}
 	}
-}
-
-// switchLoad returns the probes/s that cross a switch, and those of them whose paths turn at it.
-func (p *Plan) switchLoad(d *topology.Device) (through, turning float64) {
-	for _, l := range d.In {
-		through += p.loads[l]
-		switch peer := p.topo.Devices[p.topo.Links[l].From].Tier; {
-		case peer < d.Tier:
-			turning += p.loads[l]
-		case peer > d.Tier:
-			turning -= p.loads[p.topo.Links[l].Reverse]
-		}
-	}
-	return through, max(0, turning)
 }
 
 // sentBelow adds up what the hosts under a device send.

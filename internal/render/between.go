@@ -19,9 +19,7 @@ func Between(w io.Writer, b *api.Between) error {
 	if b.Traffic != nil && b.Outcome != api.Harmed {
 		p.row(b.Traffic.Summary)
 	}
-	p.section("Findings", len(b.Findings), func(i int) []any {
-		return append(findingRow(&b.Findings[i].Finding), b.Findings[i].Bearing)
-	}, append(findingHeader(), "BEARING")...)
+	p.relevant(b.Findings)
 	p.section("Not watched", len(b.Unwatched), func(i int) []any {
 		u := b.Unwatched[i]
 		return []any{cmp.Or(u.What, "everything") + andOthers(u.Others, "other link"), seconds(u.From), span(u.Until.Sub(u.From)), u.Why}
@@ -31,4 +29,10 @@ func Between(w io.Writer, b *api.Between) error {
 		p.row("There is more: ask about a shorter span.")
 	}
 	return p.writeTo(w)
+}
+
+func (p *page) relevant(findings []api.Relevant) {
+	p.section("Findings", len(findings), func(i int) []any {
+		return append(findingRow(&findings[i].Finding), findings[i].Bearing)
+	}, append(findingHeader(), "BEARING")...)
 }

@@ -17,7 +17,7 @@ func FindingsCSV(w io.Writer, findings []api.Finding) error {
 	rows := [][]string{{
 		"id", "state", "severity", "kind", "started", "last_seen", "seconds", "where", "what",
 		"from_device", "from_port", "to_device", "to_port", "suspects", "device", "host", "cause", "ending",
-		"loss_rate", "harmed", "delay_ms", "acknowledged_by", "note", "why",
+		"loss_rate", "harmed", "delay_ms", "acknowledged_by", "note", "why", "loss_rate_peak",
 	}}
 	moment := func(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z") }
 	number := func(n float64) string { return strconv.FormatFloat(n, 'f', -1, 64) }
@@ -34,6 +34,7 @@ func FindingsCSV(w io.Writer, findings []api.Finding) error {
 			cell(link.FromDevice), cell(link.FromPort), cell(link.ToDevice), cell(link.ToPort), cell(strings.Join(suspects, ", ")),
 			cell(f.Device), cell(f.Host), cell(f.Cause), cell(f.Ending),
 			number(f.LossRate), strconv.Itoa(f.Harmed), number(f.DelayMS), cell(ack.By), cell(ack.Note), cell(f.Why),
+			number(f.LossRatePeak),
 		})
 	}
 	return csv.NewWriter(w).WriteAll(rows)

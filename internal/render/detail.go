@@ -20,7 +20,12 @@ func Finding(w io.Writer, f *api.Finding) error {
 	if f.LossRateHigh > 0 {
 		p.row("95% range", percent(f.LossRateLow)+" to "+percent(f.LossRateHigh))
 	}
+	if f.LossRatePeak > 0 {
+		p.row("Peak", percent(f.LossRatePeak))
+	}
 	p.field("Why", f.Why)
+	p.field("Confirmed", confirmation(f))
+	p.field("Drain", drain(f.Drain))
 	p.field("Ending", ending(f))
 	if f.Hits > 0 {
 		p.row("Harmed", count(f.Harmed, "probe")+" in "+count(f.Hits, "train"))
@@ -137,4 +142,15 @@ func sparkline(moments []api.Moment) string {
 		line = append(line, levels[(n*8+top-1)/top])
 	}
 	return string(line)
+}
+
+// confirmation says whether later probes have borne out a finding's place, if it has one.
+func confirmation(f *api.Finding) string {
+	switch {
+	case f.Confirmed:
+		return "yes, by later probes on other five-tuples"
+	case len(f.Links()) > 0 && f.State != api.Withdrawn:
+		return "no"
+	}
+	return ""
 }

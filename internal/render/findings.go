@@ -24,6 +24,23 @@ func Findings(w io.Writer, findings []api.Finding) error {
 	return p.writeTo(w)
 }
 
+// Ranking writes findings in the order given, with their marks.
+func Ranking(w io.Writer, ranked []api.Ranked) error {
+	if len(ranked) == 0 {
+		return Findings(w, nil)
+	}
+	p := newPage()
+	p.row(append([]any{"MARK"}, findingHeader()...)...)
+	for _, r := range ranked {
+		mark := cmp.Or(string(r.Mark), "-")
+		if r.Taken {
+			mark = "taken"
+		}
+		p.row(append([]any{mark}, findingRow(&r.Finding)...)...)
+	}
+	return p.writeTo(w)
+}
+
 func findingHeader() []any {
 	return []any{"ID", "STATE", "SEVERITY", "KIND", "STARTED", "FOR", "WHERE", "WHAT"}
 }
@@ -116,6 +133,8 @@ func What(f *api.Finding) string {
 		parts = append(parts, "corrupted packets")
 	case f.Kind == api.Delay:
 		parts = append(parts, fmt.Sprintf("%.0f ms late", f.DelayMS))
+	case f.LossRate > 0 && f.LossRatePeak > 2*f.LossRate:
+		parts = append(parts, percent(f.LossRate)+" lost", "peak "+percent(f.LossRatePeak))
 	case f.LossRate > 0:
 		parts = append(parts, percent(f.LossRate)+" lost")
 	}

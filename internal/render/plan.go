@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"dropsight/internal/api"
 	"dropsight/internal/plan"
 )
 
@@ -19,6 +20,10 @@ func Plan(w io.Writer, s plan.Summary) error {
 	p.row("Profile", fmt.Sprintf("%s, for background loss of %g", s.Profile, s.Background))
 	p.row("Target", fmt.Sprintf("%s probes/s through every port, and at most %s per host", si(s.Target), si(s.Cap)))
 	p.row("Sensitivity", fmt.Sprintf("every probed port shows a loss of %s that lasts 2 s", percent(s.Floor)))
+	if len(s.Classes) > 1 || len(s.ECT) > 0 {
+		p.row("Classes", fmt.Sprintf("DSCP %s; harm to only one shows from a loss of %s",
+			api.ClassList(s.Classes, s.ECT), percent(s.Floor*float64(len(s.Classes)))))
+	}
 	p.row("Limit", fmt.Sprintf("no host ever sends over %s Mbit/s, or over %s Mbit/s outside a test of a link", digits(s.MaxMbit), digits(s.MostMbit)))
 	p.row("Traces", fmt.Sprintf("for switches that give %g replies/s; each link is traced at most every %s s", s.TraceRate, digits(s.SurveySeconds)))
 

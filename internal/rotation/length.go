@@ -1,5 +1,7 @@
 package rotation
 
+import "slices"
+
 // Band is a range of UDP payload lengths.
 type Band uint8
 
@@ -56,19 +58,27 @@ func Count(train, size int, long bool) int {
 
 // Means returns the mean probes in a train, and the mean length of a probe's payload. The arguments are Shape's.
 func Means(train, largest int) (count, size float64) {
+	return BandMeans(train, largest, Short, Medium, Long, Full)
+}
+
+// BandMeans is Means for the probes of some bands. The trains of the others count as empty.
+func BandMeans(train, largest int, of ...Band) (count, size float64) {
 	var bytes float64
-	add := func(windows float64, first, end int, long bool) {
+	add := func(band Band, windows float64, first, end int) {
+		if !slices.Contains(of, band) {
+			return
+		}
 		const parts = 8 // the longest trains are cut short
 		for i := range parts {
 			mean := min(float64(first)+float64(max(0, end-1-first))*(float64(i)+0.5)/parts, float64(largest))
-			probes := windows / parts * float64(Count(train, int(mean), long))
+			probes := windows / parts * float64(Count(train, int(mean), band >= Long))
 			count, bytes = count+probes, bytes+probes*mean
 		}
 	}
-	add(13, firstShort, firstMedium, false)
-	add(1, firstMedium, LongFrom, false)
-	add(0.5, LongFrom, min(largest, standardPayload), true)
-	add(0.5, LongFrom, largest, true)
-	add(1, largest, largest, true)
+	add(Short, 13, firstShort, firstMedium)
+	add(Medium, 1, firstMedium, LongFrom)
+	add(Long, 0.5, LongFrom, min(largest, standardPayload))
+	add(Long, 0.5, LongFrom, largest)
+	add(Full, 1, largest, largest)
 	return count / float64(len(bands)), bytes / count
 }

@@ -11,7 +11,6 @@ description: |
   dropsight's agent, for every server
   It probes the other servers, and reports what goes missing to the collectors.
 depends: [nftables]
-replaces: [dropsight] # whose 0.1.0 held the units and settings
 contents:
   - {src: bin/package/dropsight-agent, dst: /usr/bin/dropsight-agent}
   - {src: deploy/systemd/dropsight-agent.service, dst: /lib/systemd/system/}
@@ -27,3 +26,10 @@ scripts:
   postinstall: deploy/package/dropsight-agent/postinst
   preremove: deploy/package/dropsight-agent/prerm
   postremove: deploy/package/postrm
+overrides:
+  deb:
+    replaces: [dropsight] # whose 0.1.0 held the units and settings. In an RPM this would remove it.
+  rpm:
+    scripts:
+      postinstall: deploy/package/rpm/agent.post
+      preremove: deploy/package/rpm/agent.preun

@@ -27,3 +27,8 @@ scripts:
   postinstall: deploy/package/dropsight/postinst
   preremove: deploy/package/dropsight/prerm
   postremove: deploy/package/postrm
+overrides:
+  rpm:
+    scripts:
+      postinstall: deploy/package/rpm/collector.post
+      preremove: deploy/package/rpm/collector.preun
