@@ -2,6 +2,7 @@ package locate_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -115,6 +116,20 @@ func listedUnderOneSwitch(t *testing.T, cfg sim.Config) {
 		r.blamesOnly()
 		if f := r.count(1)[0]; f.Cause != api.Unlocated || f.Severity != api.Critical || len(f.Paths) == 0 && cfg.Mute == nil {
 			r.Fatalf("want a page with hops and no place:%s", r.summary())
+		}
+	})
+}
+
+func TestTheFirstTopologyMayLackAHostThatAFindingHit(t *testing.T) {
+	eachSeed(t, on(t, twoTiers), func(r rig) {
+		r.Load(r.flat())
+		r.drop("agg-0-0-1>tor-0-0-1", 5*sec, time.Hour, 0.01)
+		rows := strings.SplitAfter(string(r.topo.CSV()), "\n")
+		rows = slices.DeleteFunc(rows, func(row string) bool { return strings.Contains(row, "host-0-0-2-0,") })
+		r.At(20*sec, func() { r.Load(parse(r, strings.Join(rows, ""))) })
+		r.run(35 * sec)
+		if f := r.count(1)[0]; f.ID != r.Saved[0].ID || f.Link == nil {
+			r.Fatalf("want the first finding, with its link:%s", r.summary())
 		}
 	})
 }

@@ -174,7 +174,7 @@ func (t *Tracker) rivals(f *finding) (rivals []api.Rival) {
 		return nil
 	}
 	counts, some := map[topology.LinkID]int{}, spread(f.hits, 256)
-	for _, h := range some {
+	for _, h := range filter(some, (*pool.Hit).Mapped) { // the topology may lack a host that was hit before it came
 		t.Fabric.Each(h.Taken(), func(l topology.LinkID, p float32) {
 			if p >= route.Certain && l != f.links[0] {
 				counts[l]++
