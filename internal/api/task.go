@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -70,7 +71,8 @@ type TaskResult struct {
 // Fits reports whether a result has an entry for each of a task's, and counts that can be.
 func (r *TaskResult) Fits(t *Task) bool {
 	impossible := func(c BurstCount) bool {
-		return min(c.Probes, c.Trains, c.Corrupt, c.Short, c.Due-c.Short, c.Missing-c.Short, c.FirstShort, c.Due-c.FirstShort) < 0
+		return min(c.Probes, c.Trains, c.Corrupt, c.Short, c.Due-c.Short, c.Missing-c.Short, c.FirstShort, c.Due-c.FirstShort) < 0 ||
+			max(c.Probes, c.Trains, c.Corrupt, c.Spells, c.Due, c.Missing) > math.MaxInt32 // their sums must not overflow
 	}
 	return len(r.Sent) == len(t.Send) && len(r.Paths) == len(t.Traces) && len(r.Counted) == len(t.Count) &&
 		!slices.ContainsFunc(slices.Concat(r.Sent, r.Counted), impossible)

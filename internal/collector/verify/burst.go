@@ -26,9 +26,7 @@ func (t *test) burst(ctx context.Context, pace pace) {
 	flows = slices.Concat(slices.DeleteFunc(slices.Clone(flows), t.beside), slices.DeleteFunc(flows, func(f *flow) bool { return !t.beside(f) }))
 	probes, length := pace(flows)
 	t.length = length
-	for _, f := range t.flows {
-		f.counted, f.sent, f.afterPath, f.after = false, api.BurstCount{}, api.Path{}, route.Trace{}
-	}
+	t.forgetBurst()
 	var send step
 	for _, f := range flows {
 		if _, paced := probes[f]; !paced {
@@ -47,6 +45,14 @@ func (t *test) burst(ctx context.Context, pace pace) {
 	t.starved = t.starved || t.fellShort()
 	t.count(ctx, flows, began)
 	insist(t.unconfirmed, func(flows []*flow) { t.confirm(ctx, flows) })
+}
+
+// forgetBurst clears what the flows hold of the latest burst.
+func (t *test) forgetBurst() {
+	for _, f := range t.flows {
+		f.counted, f.sent, f.afterPath = false, api.BurstCount{}, api.Path{}
+		f.after = route.Trace{Route: f.trace.Untraced()}
+	}
 }
 
 // count asks the receivers what has arrived of the probes that were sent since a time.

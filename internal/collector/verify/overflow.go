@@ -40,7 +40,7 @@ func (t *test) ruleOutOverflow(ctx context.Context, results *[2]api.LinkTest) {
 	for try := 0; try == 0 || try < gentleTries && slices.ContainsFunc(t.directions[:], t.overflowedOnce); try++ {
 		t.number++
 		t.burst(ctx, func([]*flow) (map[*flow]float64, time.Duration) {
-			return probes, max(gentleFor, time.Duration(scale*float64(sentBy)))
+			return probes, max(gentleFor, time.Duration(min(scale*float64(sentBy), float64(longestBurst))))
 		})
 	}
 	for i, d := range t.directions {

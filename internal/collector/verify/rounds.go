@@ -183,6 +183,7 @@ func (r *rounds) send(ctx context.Context, wanted float64, open [2]bool) {
 		r.absent[r.sender(f)], r.absent[r.receiver(f)] = false, false // one late answer does not end a long test
 	}
 	r.number++
+	r.forgetBurst() // or a round that cannot be sent would count the earlier ones again
 	began := r.Now()
 	r.burst(ctx, func([]*flow) (map[*flow]float64, time.Duration) {
 		return probes, time.Duration(seconds * float64(time.Second))

@@ -118,7 +118,7 @@ func (t *test) add(aim *direction, tuple api.Tuple) *flow {
 	if !ok || t.tried[tuple] || !t.Ports.Has(tuple) || !t.ready(trace.Src) || !t.ready(trace.Dst) {
 		return nil
 	}
-	f := &flow{tuple: tuple, aim: aim, trace: trace}
+	f := &flow{tuple: tuple, aim: aim, trace: trace, after: trace}
 	if aim != nil && t.chance(trace.Route, aim.link) == 0 || t.absent[t.sender(f)] || t.absent[t.receiver(f)] {
 		return nil
 	}

@@ -1,12 +1,18 @@
 package verify
 
-import "dropsight/internal/api"
+import (
+	"dropsight/internal/api"
+	"dropsight/internal/locate/route"
+)
 
 // sums adds up each flow's bursts of one stratum.
 type sums map[*flow]*sum
 
 // A sum keeps apart the bursts for which a host did not vouch, so that one of those does not spoil the rest.
-type sum struct{ vouched, doubtful counted }
+type sum struct {
+	vouched, doubtful counted
+	after             route.Trace // of the latest burst that is in the sum
+}
 
 type counted struct{ sent, caught api.BurstCount }
 
@@ -24,14 +30,14 @@ func (c counted) plus(more counted) counted {
 func (s sums) add(flows []*flow) sums {
 	for _, f := range flows {
 		if s[f] == nil {
-			s[f] = new(sum)
+			s[f] = &sum{after: f.after}
 		}
 		part := &s[f].doubtful
 		if f.vouched {
 			part = &s[f].vouched
 		}
 		if f.counted {
-			*part = part.plus(counted{f.sent, f.caught})
+			*part, s[f].after = part.plus(counted{f.sent, f.caught}), f.after
 		}
 	}
 	return s
@@ -52,6 +58,6 @@ func (s sums) apply() {
 			flips.Probes, flips.Trains = 0, 0
 			all = sum.vouched.plus(counted{caught: flips})
 		}
-		f.sent, f.caught = all.sent, all.caught
+		f.sent, f.caught, f.after = all.sent, all.caught, sum.after
 	}
 }

@@ -175,7 +175,7 @@ type flow struct {
 	moved bool
 
 	afterPath    api.Path
-	after        route.Trace // of afterPath
+	after        route.Trace // of afterPath; like trace, it always has a route
 	counted      bool        // both ends have answered
 	vouched      bool
 	sized        bool    // see api.TaskResult
