@@ -106,7 +106,8 @@ func (e *Engine) answer() {
 		w := &q.window
 		answer := e.vouch(w, q.ask.Urgency == wire.Whole)
 		// With nothing missing, the question is about delay, or about flips, which need nobody's word.
-		if q.ask.Missing == 0 && q.ask.Urgency != wire.Whole && e.ledger.Stalls.Longest(w.Sent, w.Sent.Add(ledger.Slow)) == ledger.Slow {
+		aboutDelay := q.ask.Missing == 0 && q.ask.Urgency != wire.Whole
+		if aboutDelay && answer.Vouch == wire.Left && e.stalledAfter(w.Sent) {
 			answer.Vouch = wire.Unsure
 		}
 		for i := range q.more {
@@ -133,6 +134,11 @@ func (e *Engine) answer() {
 		e.message(w.Tuple.Src, w.Tuple.Dst, q.header, answer)
 		return true
 	})
+}
+
+// stalledAfter reports whether the host stood still for so long after a send that the train may have left late.
+func (e *Engine) stalledAfter(sent api.Instant) bool {
+	return e.ledger.Stalls.Longest(sent, sent.Add(ledger.Slow)) == ledger.Slow
 }
 
 // vouch reports the trouble that has cost a window, if any has. whole says that all of it may be missing.

@@ -190,3 +190,39 @@ func TestTheTimeThatAHostStoodStillDoesNotShowItDeaf(t *testing.T) {
 		t.Errorf("%d hits", len(hits))
 	}
 }
+
+// Node 0's counters lag, and each of its ticks is late. Asked again only whether it lives, it is unsure about delay.
+// Its word for a loss stands, unless it finds that it dropped the probes: here no retraction gets through.
+func TestASecondAnswerCanOnlyRetract(t *testing.T) {
+	t.Parallel()
+	for _, ownDrops := range []bool{false, true} {
+		n := newNet(6, 4)
+		nd, lost := n.nodes[0], map[int]bool{}
+		nic := lateNIC{nd: nd, age: 2 * time.Second, lag: 2 * time.Second}
+		nd.counters = func(c *Check) { c.Outbound = nic.shown(c) }
+		n.run(3 * time.Second)
+		n.cut(func(from, to int, out *wire.Outgoing) bool {
+			drop := from == 0 && isProbe(out) && !lost[to] && n.random.IntN(10) == 0
+			if drop {
+				lost[to] = true
+			}
+			if drop && ownDrops {
+				nic.drops = append(nic.drops, nd.Now())
+			}
+			return drop
+		})
+		for range 10 {
+			nd.paused = true
+			n.run(2 * tick)
+			nd.paused = false
+			n.run(tick)
+		}
+		nd.assign(0, nd.plan.Keys...)
+		n.cut(func(from, _ int, _ *wire.Outgoing) bool { return from == 0 && len(nd.word.retractions) > 0 })
+		n.run(4 * time.Second)
+		n.drain()
+		if c := checkBooks(t, n); ownDrops && c.HostSide != 3 || !ownDrops && c.Lost != 3 {
+			t.Errorf("own drops %v: each of 3 peers lost a probe, and the counters are %+v", ownDrops, c)
+		}
+	}
+}

@@ -128,7 +128,12 @@ func (l *Ledger) Answer(id Stream, h *wire.Header, answer *wire.Answer, at api.I
 
 // answered takes the word that a window's sender gave at the given time, on its own clock.
 func (l *Ledger) answered(w *window, word wire.Untraced, given uint32) {
-	w.answered, w.vouch, w.wake = true, word.Vouch, 0
+	// A later answer can only take the first back: its sender has found a drop, or has restarted and will find none.
+	// It may be unsure for another reason, since it takes a call (see awaitsWord) for a question about delay.
+	if forgotten := word.Count == 0; !w.answered || word.Vouch == wire.Dropped || forgotten {
+		w.vouch = word.Vouch
+	}
+	w.answered, w.wake = true, 0
 	if word.Count > 0 && !w.called {
 		w.bound(time.Duration(int32(given-word.Sent)) * time.Microsecond)
 	}
