@@ -1,6 +1,8 @@
 package lab
 
 import (
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 )
@@ -15,13 +17,23 @@ func (l *lab) keepTapes() error {
 		return err
 	}
 	for _, path := range paths {
-		data, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		if err := l.out.WriteFile(filepath.Join(TapesDir, filepath.Base(path)), data, 0o644); err != nil {
+		if err := l.keepTape(path); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *lab) keepTape(path string) error {
+	from, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := l.out.Create(filepath.Join(TapesDir, filepath.Base(path)))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, from)
+	return errors.Join(err, to.Close())
 }

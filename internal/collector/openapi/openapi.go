@@ -76,7 +76,7 @@ func parameter(name string) object {
 		return object{"type": "string", "format": "date-time"}
 	case "after", "before", "limit", "upload", "part", "of":
 		return object{"type": "integer", "minimum": 0}
-	case "ended", "force":
+	case "ended", "force", "brief":
 		return object{"type": "boolean"}
 	case "wait", "within":
 		return object{"type": "string", "description": "a duration such as 30s"}

@@ -24,7 +24,7 @@ var routes = []route{
 		"after before limit since until device q kind state wait", nil, []api.Finding{}},
 	{"getFinding", "GET " + api.PathFindings + "/{id}", creds.Viewer, "One finding", "", nil, api.Finding{}},
 	{"listReports", "GET " + api.PathReports, creds.Viewer, "A page of saved reports",
-		"after agent finding limit", nil, []api.SavedReport{}},
+		"after agent finding limit brief", nil, []api.SavedReport{}},
 	{"getBetween", "GET " + api.PathBetween, creds.Viewer, "Whether the network harmed a pair of hosts",
 		"a! b! since until", nil, api.Between{}},
 	{"getPath", "GET " + api.PathFlow, creds.Viewer, "The links of one connection, whose ends are HOST:PORT",

@@ -134,6 +134,7 @@ func (s *Service) awaitRevision(ctx context.Context, revision uint64) bool {
 func (s *Service) ServeReports(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.NewParams(r)
 	q := store.ReportQuery{After: p.Number("after"), Agent: strings.TrimSpace(p.Text("agent")), Finding: p.Text("finding"), Limit: p.Limit(DefaultPage, maxPage), Bytes: ReportBytes, Index: &s.byAgent}
+	brief := httpapi.Choice(p, "brief", "true", "false") == "true"
 	if err := p.Err(); err != nil {
 		return err
 	}
@@ -159,6 +160,9 @@ func (s *Service) ServeReports(w http.ResponseWriter, r *http.Request) error {
 	}
 	body := []byte("[")
 	for i := range page {
+		if whole := &page[i].Report; brief {
+			*whole = api.Report{ID: whole.ID, Agent: whole.Agent, At: whole.At, Wall: whole.Wall}
+		}
 		report, err := json.Marshal(&page[i])
 		if err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/lab/listing"
 )
 
 const retryEvery = 50 * time.Millisecond
@@ -65,20 +66,10 @@ func (c *Cluster) Status(ctx context.Context) (status api.Status, err error) {
 	return status, err
 }
 
-// ReportIDs returns the ID of every saved report.
+// ReportIDs returns the ID of every saved report, in no order.
 func (c *Cluster) ReportIDs(ctx context.Context) (all []api.ReportID, err error) {
-	for after := uint64(0); ; {
-		var page []struct {
-			ID  api.ReportID `json:"id"`
-			Seq uint64       `json:"seq"`
-		}
-		if err := c.Get(ctx, fmt.Sprintf("%s?after=%d&limit=1000", api.PathReports, after), &page); err != nil || len(page) == 0 {
-			return all, err
-		}
-		for _, r := range page {
-			all, after = append(all, r.ID), r.Seq
-		}
-	}
+	err = listing.EachID(ctx, c.Get, func(id api.ReportID) { all = append(all, id) })
+	return all, err
 }
 
 // Findings returns every finding.

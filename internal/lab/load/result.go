@@ -3,11 +3,14 @@ package load
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
+	"dropsight/internal/lab/listing"
 	"dropsight/internal/lab/sim"
 )
 
@@ -97,6 +100,18 @@ func (r *Result) verify(ctx context.Context, viewer *client.Client, agents []*ag
 	return r.verifyRuns(ctx, viewer, runs)
 }
 
+// listerFor asks for whole reports if the collectors refuse to give brief ones, so that any release can be measured.
+func listerFor(ctx context.Context, viewer *client.Client) listing.Get {
+	err := viewer.Do(ctx, http.MethodGet, api.PathReports+"?limit=1&"+listing.Brief, nil, new([]api.SavedReport))
+	refused := client.StatusOf(err) == http.StatusBadRequest
+	return func(ctx context.Context, path string, out any) error {
+		if refused {
+			path = strings.TrimSuffix(path, "&"+listing.Brief)
+		}
+		return viewer.Do(ctx, http.MethodGet, path, nil, out)
+	}
+}
+
 func (r *Result) verifyRuns(ctx context.Context, viewer *client.Client, runs map[uint64]delivery) error {
 	if r.Made == 0 {
 		return nil
@@ -105,7 +120,7 @@ func (r *Result) verifyRuns(ctx context.Context, viewer *client.Client, runs map
 	for run, d := range runs {
 		listed[run] = make([]bool, d.sent)
 	}
-	err := eachSavedID(ctx, viewer, func(id api.ReportID) {
+	err := listing.EachID(ctx, listerFor(ctx, viewer), func(id api.ReportID) {
 		switch seen, ours := listed[id.Run]; {
 		case !ours:
 		case id.N-1 >= uint64(len(seen)):

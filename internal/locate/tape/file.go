@@ -7,19 +7,23 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-)
 
-// MostBytes bounds the tapes of one folder, unless two are written at once.
-const MostBytes = 128 << 20
+	"golang.org/x/sys/unix"
+)
 
 var errFull = errors.New("the folder of tapes is full")
 
 // Create returns the file for the next tape in dir: 001.tape, 002.tape and so on. Processes may share dir.
+// A tape ends before it has taken half of the room that was free when it began.
 func Create(dir string) (io.WriteCloser, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	room := int64(MostBytes)
+	var space unix.Statfs_t
+	if err := unix.Statfs(dir, &space); err != nil {
+		return nil, err
+	}
+	room := int64(space.Bavail) * space.Bsize / 2
 	for n := 1; ; n++ {
 		path := filepath.Join(dir, fmt.Sprintf("%03d.tape", n))
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
@@ -28,9 +32,6 @@ func Create(dir string) (io.WriteCloser, error) {
 		}
 		if !errors.Is(err, fs.ErrExist) {
 			return nil, err
-		}
-		if earlier, err := os.Stat(path); err == nil {
-			room -= earlier.Size()
 		}
 	}
 }

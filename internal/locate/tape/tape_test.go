@@ -2,7 +2,10 @@ package tape_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"dropsight/internal/api"
@@ -32,5 +35,21 @@ func TestANewLeadersTapeHasTheCheckpointsOfItsFindings(t *testing.T) {
 	}
 	if got := opened.Findings[0].Checkpoint; !bytes.Equal(got, saved.Checkpoint) {
 		t.Errorf("the replay starts from checkpoint %q", got)
+	}
+}
+
+func TestATapeGoesOnAfterALongOne(t *testing.T) {
+	dir := t.TempDir()
+	first := filepath.Join(dir, "001.tape")
+	if err := errors.Join(os.WriteFile(first, nil, 0o600), os.Truncate(first, 2<<30)); err != nil { // it is sparse
+		t.Fatal(err)
+	}
+	second, err := tape.Create(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer second.Close()
+	if _, err := second.Write([]byte("a call")); err != nil {
+		t.Error(err)
 	}
 }

@@ -1,35 +1,41 @@
-package load
+// Package listing reads the ID of every report that collectors have saved.
+package listing
 
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"dropsight/internal/api"
-	"dropsight/internal/client"
 )
 
 // A long run saves millions of reports, so several readers list them, each a block of Seq at a time.
-const listers, blockSeqs = 4, 2000
+const listers, blockSeqs = 4, 5000
+
+// Brief is the parameter that leaves out the reports' evidence, which is nearly all of their JSON.
+const Brief = "brief=true"
+
+// Get asks the collectors for a path, and decodes the JSON of their answer into out.
+type Get func(ctx context.Context, path string, out any) error
 
 // listing hands out the blocks.
 type listing struct {
 	mu    sync.Mutex
 	next  uint64 // the Seq after which the next block begins
 	visit func(api.ReportID)
+	get   Get
 }
 
-// eachSavedID calls visit for every saved report, in no order, and for one at a time.
-func eachSavedID(ctx context.Context, viewer *client.Client, visit func(api.ReportID)) error {
-	l := &listing{visit: visit}
+// EachID calls visit for every saved report, in no order, and for one at a time.
+func EachID(ctx context.Context, get Get, visit func(api.ReportID)) error {
+	l := &listing{visit: visit, get: get}
 	group, ctx := errgroup.WithContext(ctx)
 	for range listers {
 		group.Go(func() (err error) {
 			for more := true; more && err == nil; {
-				more, err = l.readBlock(ctx, viewer)
+				more, err = l.readBlock(ctx)
 			}
 			return err
 		})
@@ -38,7 +44,7 @@ func eachSavedID(ctx context.Context, viewer *client.Client, visit func(api.Repo
 }
 
 // readBlock reports whether any report may come after the block that it took.
-func (l *listing) readBlock(ctx context.Context, viewer *client.Client) (more bool, err error) {
+func (l *listing) readBlock(ctx context.Context) (more bool, err error) {
 	l.mu.Lock()
 	after, last := l.next, l.next+blockSeqs
 	l.next = last
@@ -48,8 +54,8 @@ func (l *listing) readBlock(ctx context.Context, viewer *client.Client) (more bo
 			ID  api.ReportID `json:"id"`
 			Seq uint64       `json:"seq"`
 		}
-		path := fmt.Sprintf("%s?after=%d&limit=%d", api.PathReports, after, last-after)
-		if err := viewer.Do(ctx, http.MethodGet, path, nil, &page); err != nil || len(page) == 0 {
+		path := fmt.Sprintf("%s?after=%d&limit=%d&%s", api.PathReports, after, last-after, Brief)
+		if err := l.get(ctx, path, &page); err != nil || len(page) == 0 {
 			return false, err
 		}
 		l.mu.Lock()

@@ -1,18 +1,16 @@
-package load
+package listing
 
 import (
+	"context"
 	"encoding/json"
-	"math"
 	"net/http"
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/client"
 	"dropsight/internal/client/clienttest"
-	"dropsight/internal/clock"
 	"dropsight/internal/creds"
 )
 
@@ -34,20 +32,11 @@ func TestListersVisitEachReportOnceAcrossShortPagesAndGaps(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(page)
 	})
 	viewer := client.New([]string{address}, fleet.Load(creds.Viewer))
-	err := eachSavedID(t.Context(), viewer, func(id api.ReportID) { visited = append(visited, id.N) })
+	get := func(ctx context.Context, path string, out any) error {
+		return viewer.Do(ctx, http.MethodGet, path, nil, out)
+	}
+	err := EachID(t.Context(), get, func(id api.ReportID) { visited = append(visited, id.N) })
 	if slices.Sort(visited); err != nil || !slices.Equal(visited, saved) {
 		t.Errorf("visited %d of %d: %v", len(visited), len(saved), err)
-	}
-}
-
-func TestAcksGiveLatenciesToAPercent(t *testing.T) {
-	var a acks
-	reports := make([]api.Report, 1000)
-	for i := range reports {
-		reports[i].Mono = clock.Mono() - time.Duration(i)*time.Second
-	}
-	a.add(reports)
-	if s := a.spread(); math.Abs(s.P50/500e3-1) > 0.02 || math.Abs(s.P99/990e3-1) > 0.02 || s.Max < 999e3 {
-		t.Errorf("got %v", s)
 	}
 }
