@@ -46,9 +46,10 @@ type alertStore struct{ *Leader }
 
 func (s alertStore) Now() api.Instant { return s.Timeline.Now() }
 
-func (s alertStore) Lag() time.Duration { return s.analysis.Latest().Behind }
-
-func (s alertStore) Swamped() bool { return s.analysis.Latest().Swamped }
+func (s alertStore) Blindness() (why string, lag time.Duration) {
+	found := s.analysis.Latest()
+	return found.Blindness(), found.Behind
+}
 
 // Mutes returns the silences as they are listed. It waits for no plan.
 func (s alertStore) Mutes(ctx context.Context) ([]api.Mute, error) {

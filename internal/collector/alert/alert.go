@@ -26,10 +26,8 @@ type Store interface {
 	Now() api.Instant
 	// Wall is the wall clock that the collectors agree on.
 	Wall() time.Time
-	// Lag is how far findings are behind the evidence.
-	Lag() time.Duration
-	// Swamped reports whether standing faults are so many that new ones can go unseen.
-	Swamped() bool
+	// Blindness says why new faults can go unseen now, if they can, and how far findings are behind the evidence.
+	Blindness() (why string, lag time.Duration)
 	// Gaps returns the spans that restores lost, oldest first.
 	Gaps(ctx context.Context) ([]api.Gap, error)
 	// Changed returns a channel that is closed when the store may have changed.

@@ -1,7 +1,6 @@
 package alert
 
 import (
-	"fmt"
 	"time"
 
 	"dropsight/internal/api"
@@ -40,17 +39,18 @@ func (l *lateness) add(now api.Instant) bool {
 
 // followAnalysis opens, updates or closes the finding of the alert about a late analysis.
 func (s *sender) followAnalysis() {
-	lag, e := s.store.Lag(), s.ledger.Entries[blindID]
-	if lag <= api.FoundWithin && !s.store.Swamped() {
+	why, lag := s.store.Blindness()
+	e := s.ledger.Entries[blindID]
+	if why == "" {
 		if e != nil && e.finding.State == api.Open {
-			e.update(s.blindFinding(api.Closed, 0))
+			e.update(s.blindFinding("", 0))
 		}
 		return
 	}
 	if s.ledger.Late.add(s.store.Now()) && e == nil {
 		s.ledger.dirty = true
 	}
-	switch f := s.blindFinding(api.Open, lag); {
+	switch f := s.blindFinding(why, lag); {
 	case e != nil:
 		e.update(f)
 		if e.Resolving != 0 && !e.BlindAgain && s.ledger.Late.Total >= blindAfter {
@@ -61,17 +61,16 @@ func (s *sender) followAnalysis() {
 	}
 }
 
-func (s *sender) blindFinding(state api.State, lag time.Duration) *api.Finding {
+// blindFinding is closed if there is no reason for blindness.
+func (s *sender) blindFinding(why string, lag time.Duration) *api.Finding {
 	now, wall := s.store.Now(), s.wall()
 	f := &api.Finding{
-		ID: blindID, State: state, Kind: api.Unknown, Severity: api.Critical, Revision: uint64(now),
+		ID: blindID, State: api.Closed, Kind: api.Unknown, Severity: api.Critical, Revision: uint64(now),
 		From: now.Add(-lag), Until: now, Started: wall.Add(-lag), LastSeen: wall, Opened: wall,
 		Why: "dropsight's analysis has caught up, but may have missed faults while it was behind",
 	}
-	if state == api.Open && lag > api.FoundWithin {
-		f.Why = fmt.Sprintf("dropsight's analysis is %s behind, so faults page late or never", lag.Round(time.Second))
-	} else if state == api.Open {
-		f.Why = "standing faults lose so many probes that new faults can page late or never"
+	if why != "" {
+		f.State, f.Why = api.Open, why+", so dropsight pages late or never"
 	}
 	return f
 }

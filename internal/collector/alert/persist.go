@@ -92,7 +92,7 @@ func parseLedger(saved []byte) *ledger {
 
 // attach gives a saved ledger its findings, and drops what refers to those that are gone.
 func (s *sender) attach(ctx context.Context, l *ledger, open []api.Finding) (err error) {
-	byID := map[string]*api.Finding{blindID: s.blindFinding(api.Closed, 0)}
+	byID := map[string]*api.Finding{blindID: s.blindFinding("", 0)}
 	for _, f := range open {
 		byID[f.ID] = &f
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/analysis"
 )
 
 var errDeposed = errors.New("no longer the leader")
@@ -120,9 +121,11 @@ func (m *memory) all(keep func(api.Finding) bool) []api.Finding {
 
 func (m *memory) Now() api.Instant { return api.Instant(m.now().UnixMicro()) }
 
-func (m *memory) Lag() time.Duration { return time.Duration(m.lag.Load()) }
-
-func (m *memory) Swamped() bool { return m.swamped.Load() }
+func (m *memory) Blindness() (string, time.Duration) {
+	found := analysis.Overview{Behind: time.Duration(m.lag.Load())}
+	found.Swamped = m.swamped.Load()
+	return found.Blindness(), found.Behind
+}
 
 func (m *memory) Wall() time.Time { return m.now() }
 

@@ -69,7 +69,7 @@ func (m *Manager) traceFlow(o *orders, tuple api.Tuple) (*api.FlowPath, error) {
 		_, unwatched := measure(o, &found, l)
 		return !unwatched && measured(o, &found, l)
 	}
-	watch := flowpath.Watch{Topology: o.topology, Findings: findings, Watched: watched, Lag: found.Behind}
+	watch := flowpath.Watch{Topology: o.topology, Findings: findings, Watched: watched, Blindness: found.Blindness()}
 	answer := watch.Judge(tuple, ways)
 	answer.At = m.Wall()
 	return answer, nil

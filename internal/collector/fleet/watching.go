@@ -52,8 +52,9 @@ func (m *Manager) look(o *orders, found *analysis.Overview) *watch.Look {
 	before := *o
 	then := *found
 	before.paused, then.Uses = nil, nil // a look is about some seconds ago, so it goes by the rates alone
+	now := m.Timeline.Now()
 	return &watch.Look{
-		Now: m.Timeline.Now(), Wall: m.Wall(), Interval: o.interval, Behind: found.Behind, Blind: found.Blind,
+		Now: now, Wall: m.Wall(), Interval: o.interval, Behind: found.Behind, Blind: found.LastBlind(now),
 		Topology: o.topology, Digest: o.layoutDigest(), Flat: o.enrols(), States: m.notProbing(o), Vouched: &m.vouched,
 		Began: found.Began, Lapses: found.Lapses, Target: o.plan.Target, FloorAt: o.plan.FloorAt,
 		Classes: o.plan.Options.Classes, ECT: o.plan.Options.ECT, MTU: o.plan.Options.MTU, SmallMTUs: m.smallMTUs(o),

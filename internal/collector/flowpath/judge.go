@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/topology"
@@ -17,8 +16,8 @@ type Watch struct {
 	Findings []api.Finding
 	// Watched reports whether probes are known to cross a link.
 	Watched func(topology.LinkID) bool
-	// Lag is how far the findings are behind the evidence.
-	Lag time.Duration
+	// Blindness says why the lack of a finding cannot be trusted now, or is empty.
+	Blindness string
 }
 
 // Judge says whether the network harms a flow.
@@ -75,8 +74,8 @@ func (w *Watch) doubts(ways [2]*Way) []string {
 				from, len(unwatched), w.Topology.API(unwatched[0])))
 		}
 	}
-	if w.Lag > api.FoundWithin {
-		doubts = append(doubts, fmt.Sprintf("the analysis is %v behind", w.Lag.Round(time.Second)))
+	if w.Blindness != "" {
+		doubts = append(doubts, w.Blindness)
 	}
 	return doubts
 }
