@@ -1,18 +1,22 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/codec"
 	"dropsight/internal/collector/latency"
 	"dropsight/internal/collector/linkloss"
 	"dropsight/internal/collector/review"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
+	"dropsight/internal/rotation"
 	"dropsight/internal/topology"
 )
 
@@ -21,6 +25,8 @@ const (
 	lossPeriod = 30 * time.Second
 	// Of a period's reports, up to so many pages are read, at even distances.
 	sampledPages, sampledPage = 50, 50
+	// No further page is read once the sample takes sampleMemory.
+	sampleMemory = 2 * store.PageMemory
 )
 
 // diary is what the leader holds in memory for reviews.
@@ -99,7 +105,7 @@ func (m *Manager) mark() mark {
 	return at
 }
 
-// measureLoss leaves a period unmeasured if it cannot be read.
+// measureLoss leaves a period unmeasured if its reports cannot be read, or are gone.
 func (m *Manager) measureLoss(meter *linkloss.Meter, from, until mark) {
 	p := linkloss.Period{Length: until.mono - from.mono, Rates: until.rates}
 	_, err := term.View(m.Term, func(tx *kv.Tx) (_ struct{}, err error) {
@@ -108,21 +114,36 @@ func (m *Manager) measureLoss(meter *linkloss.Meter, from, until mark) {
 		}
 		return struct{}{}, err
 	})
-	if err == nil {
+	if err == nil && (len(p.Reports) > 0 || from.seq == until.seq) {
 		p.Weight = float64(until.seq-from.seq) / float64(max(len(p.Reports), 1))
 		m.diary.add(linkloss.Stretch{From: until.wall.Add(-p.Length), Until: until.wall, Counts: meter.Measure(p)})
 	}
 }
 
-// sampleReports returns all the reports after one Seq and up to another, or an even sample of them.
+// sampleReports returns all the reports after one Seq and up to another, or a fair sample of them.
+// It takes pages in a scattered order, so that the sample is still fair if it has to end at sampleMemory.
 func sampleReports(tx *kv.Tx, after, last uint64) (sample []api.SavedReport, err error) {
+	var starts []uint64
 	for stride := max((last-after)/sampledPages, sampledPage); after < last; after += stride {
-		page, _, err := store.Reports(tx, store.ReportQuery{After: after, Limit: int(min(sampledPage, last-after))})
+		starts = append(starts, after)
+	}
+	slices.SortFunc(starts, func(a, b uint64) int { return cmp.Compare(rotation.Mix(a), rotation.Mix(b)) })
+	for memory := 0; len(starts) > 0 && memory < sampleMemory; starts = starts[1:] {
+		q := store.ReportQuery{After: starts[0], Limit: int(min(sampledPage, last-starts[0]))}
+		page, _, err := store.Reports(tx, q)
 		if err != nil {
 			return nil, err
 		}
+		// Where retention has left a gap, the page has later reports, or those that were kept for their harm.
+		if len(page) == 0 || page[len(page)-1].Seq != q.After+uint64(len(page)) {
+			continue
+		}
+		for i := range page {
+			memory += codec.Size(&page[i].Report)
+		}
 		sample = append(sample, page...)
 	}
+	slices.SortFunc(sample, func(a, b api.SavedReport) int { return cmp.Compare(a.Seq, b.Seq) })
 	return sample, nil
 }
 

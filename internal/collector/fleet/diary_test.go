@@ -11,10 +11,13 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/codec"
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/linkloss"
 	"dropsight/internal/collector/peer"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/store/kv"
+	"dropsight/internal/collector/term"
 	"dropsight/internal/collector/term/termtest"
 )
 
@@ -71,5 +74,47 @@ func TestFaintLossInSavedReportsReachesANewLeadersReview(t *testing.T) {
 			!slices.ContainsFunc(answer.Worst, func(p api.PlaceReview) bool { return slices.Contains(p.Findings, "old") }) {
 			t.Errorf("want %.2g on the way to c: %+v, and %+v", want, answer.Faint, answer.Worst)
 		}
+	}
+}
+
+// saveReports saves so many like one report, and returns once they can be read.
+func saveReports(t *testing.T, leader *term.Term, like api.Report, first, count int) {
+	var records store.Records
+	body := store.Compact(like, 0)
+	for n := range count {
+		records = records.Append(api.ReportID{Run: 1, N: uint64(first + n)}, "c", body)
+	}
+	_, err := leader.Commit(store.Pack([]store.Records{records}).Command(leader.Timeline.Now()))
+	must(t, err)
+	must(t, leader.Change(store.Change{}))
+}
+
+func sampleOf(t *testing.T, leader *term.Term, after, last uint64) []api.SavedReport {
+	sample, err := term.View(leader, func(tx *kv.Tx) ([]api.SavedReport, error) { return sampleReports(tx, after, last) })
+	must(t, err)
+	return sample
+}
+
+func TestASampleOfLargeReportsIsSmall(t *testing.T) {
+	t.Parallel()
+	const reports, hits = 500, 1 << 12
+	_, leader := termtest.Start(t)
+	saveReports(t, leader, api.Report{Hits: slices.Repeat([]api.Hit{{Trains: 1}}, hits)}, 1, reports)
+	sample := sampleOf(t, leader, 0, reports)
+	if len(sample) == 0 || len(sample)*codec.Size(&sample[0].Report) > 2*sampleMemory {
+		t.Errorf("the sample has %d of %d reports", len(sample), reports)
+	}
+}
+
+func TestASampleHasNoReportsInPlaceOfThoseThatAreGone(t *testing.T) {
+	t.Parallel()
+	const gone, kept = 10 * sampledPage, 2 * sampledPage
+	_, leader := termtest.Start(t)
+	saveReports(t, leader, api.Report{}, 1, gone)
+	room := store.Retention{ReportBytes: 1 << 30, FindingBytes: 1 << 30}
+	must(t, leader.Change(store.Change{Prune: &store.Prune{Retention: room, ReportsBefore: math.MaxInt64}}))
+	saveReports(t, leader, api.Report{}, gone+1, kept)
+	if before, all := sampleOf(t, leader, 0, gone), sampleOf(t, leader, 0, gone+kept); len(before) > 0 || len(all) != kept {
+		t.Errorf("of %d reports that are kept, the samples have %d and %d", kept, len(before), len(all))
 	}
 }

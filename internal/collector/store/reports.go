@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
 	"github.com/golang/snappy"
-	"golang.org/x/sync/errgroup"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store/kv"
@@ -77,11 +75,12 @@ type ReportQuery struct {
 	Agent   string // in any letter case
 	Finding string // only those that this finding keeps
 	Limit   int
-	Bytes   int      // the page also ends once it is this large
+	Bytes   int      // the page also ends once it is this large as saved
 	Index   *ByAgent // if set, it speeds up a query for an Agent
 }
 
 // Reports returns a page of reports in Seq order, and whether more follow.
+// Whatever the query, the page ends soon after it takes PageMemory. It has at least one report if any fits.
 func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err error) {
 	page = []api.SavedReport{}
 	var records []record
@@ -109,23 +108,8 @@ func Reports(tx *kv.Tx, q ReportQuery) (page []api.SavedReport, more bool, err e
 	default:
 		eachChunk(tx, q.After, visit)
 	}
-	return page, more, decodeAll(records, page)
-}
-
-// decodeAll shares a long page among processors, because the locator waits for it.
-func decodeAll(records []record, page []api.SavedReport) error {
-	const share = 32
-	var group errgroup.Group
-	group.SetLimit(max(runtime.GOMAXPROCS(0)-1, 1))
-	for first := 0; first < len(page); first += share {
-		group.Go(func() (err error) {
-			for i := first; i < min(first+share, len(page)) && err == nil; i++ {
-				err = records[i].decode(&page[i].Report)
-			}
-			return err
-		})
-	}
-	return group.Wait()
+	decoded, err := decodePage(records, page)
+	return page[:decoded], more || decoded < len(page), err
 }
 
 // eachChunk visits what is kept of the reports after a Seq: those that are only pinned, and then the rest.
