@@ -3,6 +3,7 @@
 //
 //	go run ./bench/livedin -duration 30m -failovers 2
 //	go run ./bench/livedin -duration 5m -failovers 0 -- --background 1e-4
+//	go run ./bench/livedin -realistic -duration 5m -failovers 0 -starve 100s
 //	go run ./bench/livedin -hosts 300 -duration 10m -- --standing 120 --standing-loss 3e-3
 package main
 
@@ -38,6 +39,12 @@ var (
 	profileAt = flag.Duration("profile", 0, "with -out, when to take 10 s of each collector's profile; the player's covers the whole run")
 	maxGB     = flag.Float64("max-gb", 24, "give up once a collector holds this much memory")
 	overtime  = flag.Duration("overtime", 5*time.Minute, "give up this long after the duration")
+
+	realistic = flag.Bool("realistic", false, "add a slow start, jitter, and a third of the faults at spines")
+	startOver = flag.Duration("start-over", sim.UsualStart, "with -realistic, the time over which agents start")
+	starveAt  = flag.Duration("starve", 0, "when to leave the leader short of CPU; by default never")
+	starveFor = flag.Duration("starve-for", time.Minute, "for how long")
+	starveTo  = flag.Float64("starve-to", 1.0/3, "the share of one core that it then has")
 )
 
 const (
@@ -56,6 +63,12 @@ func main() {
 }
 
 func run(ctx context.Context) error {
+	if !(*starveTo > 0) {
+		return errors.New("-starve-to must be above 0")
+	}
+	if !*realistic {
+		*startOver = 0
+	}
 	dir, err := os.MkdirTemp("", "livedin")
 	if err != nil {
 		return err
@@ -74,6 +87,9 @@ func run(ctx context.Context) error {
 		"lab", "load", "--lived-in", "--collectors", g.peers, "--seed", fmt.Sprint(*seed),
 		"--credentials", filepath.Join(dir, "agent.pem"), "--viewer", filepath.Join(dir, "viewer.pem"),
 		"--agents", fmt.Sprint(*hosts), "--duration", duration.String(),
+	}
+	if *realistic {
+		args = append(args, "--realistic", "--start-over", startOver.String())
 	}
 	if len(g.fronts) > 0 {
 		args = append(args, "--fronts", strings.Join(g.frontAddresses, ","))
@@ -97,6 +113,7 @@ func run(ctx context.Context) error {
 			g.measuring.Go(func() { summary <- g.measure(ctx, load.Process.Pid, giveUp) })
 			g.measuring.Go(func() { g.failOver(ctx) })
 			g.measuring.Go(func() { g.profile(ctx) })
+			g.measuring.Go(func() { g.starve(ctx) })
 		}
 	}
 	err = errors.Join(load.Wait(), context.Cause(ctx))
@@ -109,8 +126,9 @@ func run(ctx context.Context) error {
 
 // failOver kills each leader in its turn, and starts it again.
 func (g *group) failOver(ctx context.Context) {
-	began, apart := time.Now(), (*duration-sim.ColdStart-sim.Deadline)/time.Duration(*failovers+1)
-	for i := 1; i <= *failovers && clock.Sleep(ctx, sim.ColdStart+time.Duration(i)*apart-time.Since(began)); i++ {
+	coldStart := *startOver + sim.ColdStart
+	began, apart := time.Now(), (*duration-coldStart-sim.Deadline)/time.Duration(*failovers+1)
+	for i := 1; i <= *failovers && clock.Sleep(ctx, coldStart+time.Duration(i)*apart-time.Since(began)); i++ {
 		n := g.leader(ctx)
 		if n == nil {
 			return

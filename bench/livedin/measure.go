@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -18,12 +19,14 @@ type reading struct {
 	cpuSeconds float64
 	atFronts   float64 // the part of the player's cpuSeconds that its fronts took
 	gb         float64 // resident, without the pages of files, which the kernel can take back
+	writtenMB  float64 // to disk
 	metrics    map[string]float64
 }
 
 func read(pid int) reading {
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	pages, failure := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	io, refusal := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
 	if err != nil || failure != nil {
 		return reading{}
 	}
@@ -31,8 +34,13 @@ func read(pid int) reading {
 		value, _ := strconv.ParseFloat(strings.Fields(string(text))[number-1], 64)
 		return value
 	}
+	var written float64
+	if refusal == nil {
+		written = field(io, 12) // write_bytes
+	}
 	return reading{
-		at: time.Now(), cpuSeconds: (field(stat, 14) + field(stat, 15)) / 100,
+		writtenMB: written / 1e6,
+		at:        time.Now(), cpuSeconds: (field(stat, 14) + field(stat, 15)) / 100,
 		gb: (field(pages, 2) - field(pages, 3)) * float64(os.Getpagesize()) / 1e9,
 	}
 }
@@ -42,6 +50,13 @@ func (r reading) coresSince(before reading) float64 {
 		return 0
 	}
 	return max(r.cpuSeconds-before.cpuSeconds, 0) / r.at.Sub(before.at).Seconds()
+}
+
+func (r reading) diskSince(before reading) float64 {
+	if before.at.IsZero() || r.at.IsZero() {
+		return 0
+	}
+	return max(r.writtenMB-before.writtenMB, 0) / r.at.Sub(before.at).Seconds()
 }
 
 // rateSince is how fast a counter has grown.
@@ -84,17 +99,24 @@ type figures struct {
 	leaderCores, leaderGB, lag, open, followerCores, followerGB, playerCores, playerGB, beats, reports series
 
 	frontCores series // a part of playerCores
+	diskMB     series // a second, by the leader
+
+	leader  int      // in the last sample, or -1 if no node said that it leads
+	lagging [][2]int // the seconds from which and to which samples had no leader, or a lag of fairLag
 }
 
 func (f *figures) add(before, now []reading) {
 	var beats, reports float64
 	player := len(now) - 1
+	f.leader = -1
 	for i, r := range now[:player] {
 		beats += r.rateSince(before[i], "heartbeats_total")
 		reports += r.rateSince(before[i], "reports_acknowledged_total")
 		switch {
 		case r.metrics["leader"] == 1:
 			f.leaderCores.add(r.coresSince(before[i]))
+			f.leader = i
+			f.diskMB.add(r.diskSince(before[i]))
 			f.leaderGB.add(r.gb)
 			f.lag.add(r.metrics["analysis_lag_seconds"])
 			f.open.add(r.metrics["findings_open"])
@@ -110,26 +132,65 @@ func (f *figures) add(before, now []reading) {
 	f.playerGB.add(now[player].gb)
 }
 
+// fairLag is the lag, in seconds, that the summary counts as being behind.
+const fairLag = 5
+
+// noteLag takes the sample that covers the time between two seconds.
+func (f *figures) noteLag(from, to int) {
+	if f.leader >= 0 && f.lag.last < fairLag {
+		return
+	}
+	if last := len(f.lagging) - 1; last >= 0 && f.lagging[last][1] == from {
+		f.lagging[last][1] = to
+	} else {
+		f.lagging = append(f.lagging, [2]int{from, to})
+	}
+}
+
+func (f *figures) laggingText() string {
+	var spans []string
+	for _, span := range f.lagging {
+		spans = append(spans, fmt.Sprintf("from %d to %d s", span[0], span[1]))
+	}
+	return cmp.Or(strings.Join(spans, ", "), "never")
+}
+
+// leaderText is the leader's columns.
+func (f *figures) leaderText() string {
+	if f.leader < 0 {
+		return fmt.Sprintf("%-44s", "  none answers")
+	}
+	return fmt.Sprintf("%6d %6.2f %5.1f %6.1f %5.0f %11.0f",
+		f.leader, f.leaderCores.last, f.leaderGB.last, f.lag.last, f.open.last, f.diskMB.last)
+}
+
 // measure prints a line for each sample of the duration, and returns their summary.
 func (g *group) measure(ctx context.Context, player int, giveUp func(error)) string {
 	var f figures
-	fmt.Println("   s  leader cores    GB  lag s  open  follower cores  agents cores    GB  heartbeats/s  reports/s")
+	fmt.Println("   s leader  cores    GB  lag s  open   disk MB/s" +
+		"  follower cores  agents cores    GB  heartbeats/s  reports/s")
 	before, began := g.readAll(ctx, player), time.Now()
+	second := 0
 	for time.Since(began)+sampleEvery < *duration && clock.Sleep(ctx, sampleEvery) {
 		now := g.readAll(ctx, player)
 		f.add(before, now)
 		before = now
-		fmt.Printf("%4.0f %13.2f %5.1f %6.0f %5.0f %15.2f %13.2f %5.1f %13.0f %10.0f\n", time.Since(began).Seconds(),
-			f.leaderCores.last, f.leaderGB.last, f.lag.last, f.open.last, f.followerCores.last,
+		since := second
+		second = int(time.Since(began).Seconds())
+		f.noteLag(since, second)
+		fmt.Printf("%4d %s %15.2f %13.2f %5.1f %13.0f %10.0f\n", second, f.leaderText(), f.followerCores.last,
 			f.playerCores.last, f.playerGB.last, f.beats.last, f.reports.last)
 		if max(f.leaderGB.most, f.followerGB.most) > *maxGB {
 			giveUp(fmt.Errorf("a collector holds over %g GB", *maxGB))
 		}
 	}
 	return fmt.Sprintf(`leader        %.2f cores, at most %.2f; at most %.1f GB; lag at most %.0f s, and %.0f s in the end
+behind        with a lag of %d s or no leader: %s
+disk          the leader wrote %.0f MB/s
 a follower    %.2f cores; at most %.1f GB
 played agents %.2f cores, %.2f of them in fronts; at most %.1f GB; %.0f heartbeats and %.0f reports taken a second
 `, f.leaderCores.mean(), f.leaderCores.most, f.leaderGB.most, f.lag.most, f.lag.last,
+		fairLag, f.laggingText(), f.diskMB.mean(),
 		f.followerCores.mean(), f.followerGB.most, f.playerCores.mean(), f.frontCores.mean(), f.playerGB.most,
 		f.beats.mean(), f.reports.mean())
 }

@@ -42,6 +42,7 @@ func labSimulateCommand() *cli.Command {
 			&cli.BoolFlag{Name: "tests", Value: true, Usage: "let the agents take part in the leader's tests", Sources: env("tests")},
 			&cli.BoolFlag{Name: "charge", Usage: "let the locator's calls take as long as they really do; no run then repeats", Sources: env("charge")},
 			&cli.BoolFlag{Name: "lived-in", Usage: "add an uneven background, standing faults and all kinds of trouble", Sources: env("lived-in")},
+			realisticFlag(),
 			&cli.BoolFlag{Name: "switches", Usage: "put each fault on every link of a switch", Sources: env("switches")},
 			&cli.FloatFlag{Name: "imbalance", Usage: "most by which a link's ECMP weight is off 1, such as 0.3", Sources: env("imbalance")},
 			&cli.FloatFlag{Name: "step-up", Usage: "`FACTOR` by which the background grows halfway through", Sources: env("step-up")},
@@ -130,8 +131,13 @@ func simulatedCampaigns(cmd *cli.Command, t *topology.Topology) []sim.Campaign {
 	vary("follow-up", func(c *sim.Campaign, v float64) { c.FollowUp = int(v) })
 	vary("target", func(c *sim.Campaign, v float64) { c.Target = v })
 	vary("threshold", func(c *sim.Campaign, v float64) { c.Threshold = v })
-	for i := 0; cmd.Bool("lived-in") && i < len(all); i++ {
-		all[i].LiveIn()
+	for i := range all {
+		if cmd.Bool("realistic") {
+			all[i].MakeRealistic(sim.UsualStart)
+		}
+		if cmd.Bool("realistic") || cmd.Bool("lived-in") {
+			all[i].LiveIn()
+		}
 	}
 	return all
 }

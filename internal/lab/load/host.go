@@ -73,7 +73,7 @@ func (h *host) Calls(now time.Duration) bool {
 }
 
 func (h *host) Step(s realagent.Source) {
-	if p := h.process.Load(); p.killed.Load() == 0 {
+	if p := h.process.Load(); p.killed.Load() == 0 && p.link.Orders() != nil {
 		p.replied.Store(false)
 		p.step(s, p.link.Orders(), true, clock.Mono())
 	}

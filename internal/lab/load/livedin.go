@@ -40,7 +40,7 @@ const (
 
 // campaign returns one that lasts for the run's duration.
 func (r *run) campaign() (c sim.Campaign, err error) {
-	window := r.Duration - sim.ColdStart - faultLasts - sim.Deadline
+	window := r.Duration - r.StartOver - sim.ColdStart - faultLasts - sim.Deadline
 	switch {
 	case r.Agents != len(r.fabric.Hosts):
 		return c, fmt.Errorf("a lived-in fleet is played whole: give --agents %d", len(r.fabric.Hosts))
@@ -53,6 +53,9 @@ func (r *run) campaign() (c sim.Campaign, err error) {
 		Faults: max(leastFaults, int(window/faultsApart)),
 	}
 	c.Every = window / time.Duration(c.Faults)
+	if r.Realistic {
+		c.MakeRealistic(r.StartOver)
+	}
 	c.LiveIn()
 	return c, nil
 }
@@ -80,21 +83,38 @@ func (r *run) play(ctx context.Context, c sim.Campaign, viewer *client.Client) (
 
 	fmt.Fprintf(r.Progress, "Connecting %d agents.\n", r.Agents)
 	stage := sim.Stage{Links: map[topology.DeviceID]sim.Link{}, Shards: min(1+r.Agents/hostsPerShard, runtime.GOMAXPROCS(0))}
+	if r.Realistic {
+		stage.Shards = min(2*stage.Shards, runtime.GOMAXPROCS(0)) // its faults at spines are dear to draw
+	}
 	hosts, began := make([]*host, r.Agents), clock.Mono()
 	var acked acks
 	var shared sharedOrders
+	var first []*host
+	starts, late := c.Starts(), []func(){}
 	for i, id := range r.fabric.Hosts {
-		time.Sleep(began + time.Duration(i)*time.Second/connectRate - clock.Mono())
+		time.Sleep(began + time.Duration(len(first))*time.Second/connectRate - clock.Mono())
 		hosts[i] = &host{Config: &r.Config, addresses: r.fabric.Probed(id), disk: newDisk(&acked), shared: &shared}
 		hosts[i].connect = ways[i%len(ways)]
 		stage.Links[id] = hosts[i]
-		running.Go(hosts[i].start(life))
+		if keepRunning, at := hosts[i].start(life), starts[id]; at > 0 {
+			late = append(late, func() {
+				if clock.Sleep(life, at) {
+					keepRunning()
+				}
+			})
+		} else {
+			first = append(first, hosts[i])
+			running.Go(keepRunning)
+		}
 	}
-	if !awaitAll(ctx, hosts, ordersTimeout, func(h *host) bool { return h.Orders() != nil }) {
+	if !awaitAll(ctx, first, ordersTimeout, func(h *host) bool { return h.Orders() != nil }) {
 		return nil, fmt.Errorf("not every agent had its orders after %v", (clock.Mono() - began).Round(time.Second))
 	}
 
 	fmt.Fprintf(r.Progress, "Measuring for %v.\n", r.Duration)
+	for _, start := range late {
+		running.Go(start)
+	}
 	stage.Watch = func(ctx context.Context) []sim.Version { return watchFrom(ctx, viewer, hosts[0]) }
 	stopProfile, err := startProfile(r.Profile)
 	if err != nil {

@@ -149,11 +149,13 @@ func (c Campaign) inject(f *Fleet, n int) (trials []trial, last time.Duration) {
 		}
 	}
 	free := make([]time.Duration, max(len(t.Links), len(switches)))
-	at := c.WarmUp
+	at, byTier := c.WarmUp, tiersOf(t)
 	for len(trials) < n {
 		place := random.IntN(len(t.Links))
 		if c.Switches {
 			place = random.IntN(len(switches))
+		} else if c.ByTier {
+			place = int(byTier.draw(random))
 		}
 		if free[place] > at || !c.Switches && f.standsOn(topology.LinkID(place)) {
 			at += c.Every / 16

@@ -7,6 +7,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
@@ -45,6 +46,14 @@ type Config struct {
 	Imbalance float64 `json:"imbalance"`
 	Trouble   Trouble `json:"trouble"`
 
+	// StartOver is the time over which agents start. Without it, all probe from the beginning.
+	StartOver time.Duration `json:"start_over,omitempty"`
+	// Jitter is about what hosts add to the delay of a train. Without it, they add some microseconds.
+	Jitter time.Duration `json:"jitter,omitempty"`
+	// ByTier gives each tier and direction the same number of faults, as a lab's scenario does, and not each link.
+	// The few links to and from spines, which carry the most probes, then have a third of them.
+	ByTier bool `json:"by_tier,omitempty"`
+
 	// Pauses is the chance that the locator leaves off a weighing at each place where it can, as a slow leader would.
 	Pauses float64 `json:"-"`
 	// Mute are switches that never answer traces.
@@ -65,6 +74,8 @@ func (c *Config) check() error {
 		return fmt.Errorf("unevenness %g is not between 0 and 3", c.Uneven)
 	case !(c.Imbalance >= 0 && c.Imbalance <= 0.9):
 		return fmt.Errorf("imbalance %g is not between 0 and 0.9", c.Imbalance)
+	case c.StartOver < 0 || c.Jitter < 0:
+		return errors.New("the time over which agents start, and the jitter, cannot be negative")
 	case !(c.Threshold >= 0):
 		return fmt.Errorf("the threshold is %g; it must be positive", c.Threshold)
 	}
@@ -135,7 +146,11 @@ func newFleet(main *shard) *Fleet {
 
 // start sets off agents that have their assignments, and the harm and trouble that go on throughout.
 func (f *Fleet) start() {
+	starts := f.cfg.Starts()
 	for _, a := range f.hosts {
+		if at := starts[a.id]; at > 0 {
+			f.holdBack(a, at)
+		}
 		a.start()
 	}
 	for _, s := range f.shards {

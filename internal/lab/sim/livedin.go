@@ -14,6 +14,7 @@ import (
 
 const (
 	// ColdStart is how long collectors have to page the faults that were there before them.
+	// It counts from when all agents have started.
 	ColdStart = time.Minute
 	// A standing fault must page from plan.PromisedLoss on, and must not up to harmlessLoss.
 	harmlessLoss = critical / 2
@@ -26,11 +27,14 @@ type Standing struct {
 	Links int     `json:"links"`
 	Least float64 `json:"least"`
 	Most  float64 `json:"most"`
+	// Levels, if set, is how many different losses there are. Otherwise each link has its own.
+	Levels int `json:"levels,omitempty"`
 }
 
 // Loss returns what the fault with an index loses.
 func (s Standing) Loss(i int) float64 {
-	return s.Least * math.Pow(s.Most/s.Least, float64(i)/float64(max(s.Links-1, 1)))
+	levels := cmp.Or(s.Levels, s.Links)
+	return s.Least * math.Pow(s.Most/s.Least, float64(i*levels/max(s.Links, 1))/float64(max(levels-1, 1)))
 }
 
 // Check refuses faults that cannot be played on a fabric with room for so many.
@@ -58,6 +62,9 @@ func (c *Campaign) LiveIn() {
 	c.Background, c.Uneven = cmp.Or(c.Background, 1e-5), cmp.Or(c.Uneven, 1.15)
 	if c.Settles = true; c.Standing.Links == 0 {
 		c.Standing = Standing{Links: min(int(200*scale), mostStanding), Least: 1e-5, Most: 1e-2}
+		if c.ByTier {
+			c.Standing.Levels = 7 // as in scenarios/large/4000-agents.yaml
+		}
 	}
 	onHosts, onCables := 0.1*scale/4, 0.1*scale/2 // each once in 10 s, in all its kinds together
 	c.Trouble = Trouble{
@@ -71,7 +78,12 @@ func (f *Fleet) stand(s Standing) error {
 	if err := s.Check(len(f.faults) / 4); err != nil {
 		return err
 	}
-	for i, l := range newRandom(f.cfg.Seed, 4).Perm(len(f.faults))[:s.Links] {
+	random := newRandom(f.cfg.Seed, 4)
+	order := random.Perm(len(f.faults))
+	if f.cfg.ByTier {
+		order = tiersOf(f.cfg.Topology).deal(random)
+	}
+	for i, l := range order[:s.Links] {
 		f.standing = append(f.standing, f.Inject(Fault{Link: topology.LinkID(l), For: forever, Rate: s.Loss(i)}))
 	}
 	return nil
@@ -102,7 +114,7 @@ func (s *scorer) judgeStanding(fault *Fault) {
 		return
 	}
 	s.Counts[StandingDue]++
-	if first > ColdStart {
+	if first > s.cfg.StartOver+ColdStart {
 		wrong(StandingLate)
 	}
 	if len(pages) > 1 {

@@ -25,7 +25,7 @@ const (
 
 // Link connects a played agent to the collectors.
 type Link interface {
-	// Orders returns the latest. It is never nil.
+	// Orders returns the latest. It is nil only until an agent that starts late has had its first.
 	Orders() *uplink.Orders
 	// Step ends one of the agent's ticks.
 	Step(realagent.Source)

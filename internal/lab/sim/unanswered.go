@@ -92,9 +92,12 @@ func (a *agent) reportOutages(now bool) {
 }
 
 // loseAcks follows the visits that get over a link until the given time, but are not acknowledged.
-func (f *Fleet) loseAcks(l topology.LinkID, until time.Duration) {
+func (f *Fleet) loseAcks(l topology.LinkID, until time.Duration) { f.loseSomeAcks(l, 1, until) }
+
+// loseSomeAcks follows only a share of them.
+func (f *Fleet) loseSomeAcks(l topology.LinkID, share float64, until time.Duration) {
 	for _, s := range f.shards {
-		s.eachTrain(l, 1, until, func(t *train) {
+		s.eachTrain(l, share, until, func(t *train) {
 			if s.random.IntN(t.src.plan.Visit) == 0 && s.passes(t.links, t.hash) {
 				s.with(t.src, func() { t.src.awaitAck(t) })
 			}

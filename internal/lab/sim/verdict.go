@@ -98,7 +98,7 @@ func (t *train) ask(asks int, first api.Instant, answered func()) {
 // answer traces a train, follows it up, and calls done once the host's drop counters have been read.
 func (a *agent) answer(t *train, brief bool, done func()) {
 	urgency := t.urgency()
-	queued := t.lost < t.count && t.queue > queuedFrom
+	queued := t.lost < t.count && t.queue > queuedFrom+a.shard.cfg.Jitter
 	heavy := urgency != wire.Faint && t.lost > 0 && !t.retest && !queued
 	mayBeSettled := a.settled != nil && api.LightLoss(t.lost, t.count, 1)
 	if heavy && !mayBeSettled {
@@ -146,7 +146,9 @@ func (t *train) judge() {
 		return
 	}
 	hit := t.hit(api.Loss, t.lost)
-	if t.lost < t.count {
+	if t.lost < t.count && f.cfg.Jitter > 0 {
+		hit.Queue = t.jittered(f.cfg.Jitter)
+	} else if t.lost < t.count {
 		usual := time.Duration(math.Round(math.Ln10 * float64(jitter)))
 		wait := t.queue + time.Duration(f.random.ExpFloat64()*float64(jitter))
 		hit.Queue = &api.Queue{Wait: wait, Delay: wait, Quiet: usual, Runs: t.lost}
