@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/collector/analysis"
+	"dropsight/internal/collector/contain"
 	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/records"
 	"dropsight/internal/collector/replica"
@@ -33,6 +34,7 @@ type Leader struct {
 
 // lead runs one term. Uploads are taken from the first moment; planning and locating catch up behind them.
 func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
+	ctx = contain.Noting(ctx, c.cfg.Log)
 	l := &Leader{Collector: c, Term: &term.Term{Ctx: ctx, Raft: raft, Timeline: c.timeline, Log: c.cfg.Log}, shedding: newShedding()}
 	l.analysis = &analysis.Analysis{Term: l.Term, Options: analysis.Options{CriticalLoss: c.cfg.CriticalLoss}}
 	l.analysis.Tapes = c.cfg.Tapes
@@ -61,16 +63,17 @@ func (c *Collector) lead(ctx context.Context, raft *replica.Leadership) {
 
 	var duties sync.WaitGroup
 	defer duties.Wait()
-	duties.Go(l.manager.Govern)
-	duties.Go(func() { l.analysis.Run(l.manager.Scope) })
-	duties.Go(func() {
+	keep := func(what string, duty func()) { duties.Go(contain.Keep(ctx, what, duty)) }
+	keep("the planning", l.manager.Govern)
+	keep("the analysis", func() { l.analysis.Run(l.manager.Scope) })
+	keep("the retention", func() {
 		l.Retain(c.cfg.Retention, l.manager.Topology, func() time.Duration { return l.analysis.Latest().Behind })
 	})
-	duties.Go(func() { l.manager.KeepHistory(c.cfg.Retention.FindingAge) })
-	duties.Go(func() { l.manager.KeepDiary(c.cfg.Retention.FindingAge, c.cfg.Labels) })
-	duties.Go(l.shed)
-	duties.Go(l.records.IndexReports)
+	keep("the history", func() { l.manager.KeepHistory(c.cfg.Retention.FindingAge) })
+	keep("the sampling for reviews", func() { l.manager.KeepDiary(c.cfg.Retention.FindingAge, c.cfg.Labels) })
+	keep("the shedding of agents", l.shed)
+	keep("the index of reports", l.records.IndexReports)
 	for _, duty := range c.duties {
-		duties.Go(func() { duty(ctx, l) })
+		keep("the alerting", func() { duty(ctx, l) })
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/contain"
 	"dropsight/internal/collector/fleet"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/peer"
@@ -121,6 +122,7 @@ const withQuery = "?"
 // It refuses a user's query parameters unless the pattern ends in withQuery. An error from h becomes the reply.
 func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader, http.ResponseWriter, *http.Request) error) {
 	pattern, readsQuery := strings.CutSuffix(pattern, withQuery)
+	h = contained(pattern, h)
 	c.Handle(pattern, role, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := httpapi.NewParams(r).Err(); err != nil && !readsQuery && role != creds.Collector {
 			httpapi.WriteError(w, err)
@@ -164,6 +166,15 @@ func (c *Collector) HandleLeader(pattern string, role creds.Role, h func(*Leader
 			httpapi.WriteError(w, err)
 		}
 	}))
+}
+
+type leaderHandler = func(*Leader, http.ResponseWriter, *http.Request) error
+
+// contained makes a handler's panic an error. The HTTP server would only hang up, and the caller would ask again.
+func contained(pattern string, h leaderHandler) leaderHandler {
+	return func(l *Leader, w http.ResponseWriter, r *http.Request) error {
+		return contain.Call(l.Ctx, pattern, func() error { return h(l, w, r) })
+	}
 }
 
 // findLeader returns this node's Leader, or another's address, or why there is neither.

@@ -15,6 +15,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/contain"
 )
 
 const noReceiver = "findings page nobody: an earlier leader sent alerts, but no running collector has --alertmanager or --webhook " +
@@ -105,7 +106,7 @@ func (a *Alerter) Run(ctx context.Context, store Store) {
 		sending, stop := context.WithCancel(leading(ctx, store))
 		var senders sync.WaitGroup
 		for _, r := range current.receivers {
-			senders.Go(func() { newSender(r, store).run(sending) })
+			senders.Go(contain.Keep(sending, "the sending of alerts", func() { newSender(r, store).run(sending) }))
 			if r.tidy != nil {
 				senders.Go(func() { r.tidy(sending, r, store) })
 			}

@@ -11,6 +11,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/contain"
 )
 
 // An alert is a stray if Alertmanager holds it and its ledger does not: it was sent under another URL, or arrived after its end.
@@ -18,8 +19,8 @@ import (
 // tidy ends the alerts that no sender will, until ctx ends.
 func (a *alertmanager) tidy(ctx context.Context, r *receiver, store Store) {
 	var both sync.WaitGroup
-	both.Go(func() { a.endForgotten(ctx, r, store) })
-	a.endStrays(ctx, r, store)
+	both.Go(contain.Keep(ctx, "the ending of stray alerts", func() { a.endForgotten(ctx, r, store) }))
+	both.Go(contain.Keep(ctx, "the ending of stray alerts", func() { a.endStrays(ctx, r, store) }))
 	both.Wait()
 }
 

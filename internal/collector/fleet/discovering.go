@@ -55,11 +55,6 @@ func (d *discoveryState) doubt() string {
 
 // discoverCabling keeps the topology in step with what traces show, until an operator loads one.
 func (m *Manager) discoverCabling() {
-	var naming sync.WaitGroup
-	defer naming.Wait()
-	if m.LookUp != nil && m.orders.Load().enrols() {
-		naming.Go(m.lookUpSwitches)
-	}
 	d := &discover.Discovery{}
 	var planned api.Instant
 	for pause := time.Duration(0); m.orders.Load().enrols() && clock.Sleep(m.Ctx, pause); {

@@ -12,6 +12,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/analysis"
+	"dropsight/internal/collector/contain"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/identity"
 	"dropsight/internal/collector/ingest"
@@ -33,7 +34,11 @@ const (
 func newOrderBudget() *rate.Limiter { return rate.NewLimiter(orderRate, orderBurst) }
 
 func (m *Manager) answer(ctx context.Context, b *Beat) Answer {
-	a, err := m.hear(ctx, b)
+	var a Answer
+	err := contain.Call(m.Ctx, "the answer to a heartbeat", func() (err error) {
+		a, err = m.hear(ctx, b)
+		return err
+	})
 	if err != nil {
 		err = Repeatable(err)
 		return Answer{Status: httpapi.StatusOf(err), Message: err.Error()}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/contain"
 	"dropsight/internal/collector/ingest"
 	"dropsight/internal/plan"
 )
@@ -123,10 +124,18 @@ func (m *Manager) Govern() {
 	close(m.planned)
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
-	helpers.Go(m.discoverCabling)
-	helpers.Go(m.saveClaims)
-	helpers.Go(m.testUndrained)
-	helpers.Go(m.keepCorrected)
+	helpers.Go(contain.Keep(m.Ctx, "the search for the cabling", m.discoverCabling))
+	if m.LookUp != nil && m.orders.Load().enrols() {
+		helpers.Go(contain.Keep(m.Ctx, "the naming of switches", m.lookUpSwitches))
+	}
+	helpers.Go(contain.Keep(m.Ctx, "the saving of hosts' claims", m.saveClaims))
+	helpers.Go(contain.Keep(m.Ctx, "the testing of drained links", m.testUndrained))
+	helpers.Go(contain.Keep(m.Ctx, "the check of the topology", m.keepCorrected))
+	helpers.Go(contain.Keep(m.Ctx, "the planning", m.keepPlanned))
+}
+
+// keepPlanned amends the settings as agents come and go.
+func (m *Manager) keepPlanned() {
 	background := peakHold{clock.Mono()}
 	for before := clock.Mono(); clock.Wait(m.Ctx, governPeriod, m.replan); before = clock.Mono() {
 		now := clock.Mono()

@@ -11,6 +11,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
 	"dropsight/internal/collector/analysis"
+	"dropsight/internal/collector/contain"
 	"dropsight/internal/locate/seam"
 	"dropsight/internal/topology"
 )
@@ -62,6 +63,7 @@ func (m *Manager) Status(ctx context.Context) (*api.Status, error) {
 
 func (m *Manager) notices(o *orders) []string {
 	notices := append(o.disagreements(m.Peers.Node.Members()), m.Peers.Node.Damaged()...)
+	notices = append(notices, contain.Notices(m.Ctx)...)
 	if m.Notices != nil {
 		notices = append(notices, m.Notices()...)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/collector/contain"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/replica"
 	"dropsight/internal/collector/store"
@@ -197,8 +198,10 @@ func (m *Manager) testNow(
 			results[i] = verify.Untested(o.topology.API(link), "the fleet is paused")
 			continue
 		}
-		go o.topology.Twins(link) // the first call is slow, and the verdict needs it
-		tests.Go(func() { results[i] = verify.Cable(ctx, fleet, link, harmed, rand.New(rand.NewPCG(rand.Uint64(), 0))) })
+		go func() { // the first call is slow, and the verdict needs it; the test meets any failure again
+			_ = contain.Run(m.Ctx, "the search for twin links", func() { o.topology.Twins(link) })
+		}()
+		tests.Go(func() { results[i] = testCable(ctx, fleet, link, harmed) })
 	}
 	if tests.Wait(); m.Ctx.Err() != nil {
 		return nil, replica.ErrNotLeader
@@ -210,6 +213,16 @@ func (m *Manager) testNow(
 		results[i].Traffic = api.Tested(fleet.Classes, longest, o.plan.Options.ECT...)
 	}
 	return results, nil
+}
+
+// testCable leaves a cable untested if its test panics.
+func testCable(ctx context.Context, fleet *verify.Fleet, link topology.LinkID, harmed []api.Tuple) api.Verification {
+	var v api.Verification
+	test := func() { v = verify.Cable(ctx, fleet, link, harmed, rand.New(rand.NewPCG(rand.Uint64(), 0))) }
+	if err := contain.Run(ctx, "a test of a cable", test); err != nil {
+		return verify.Untested(fleet.Topology.API(link), err.Error())
+	}
+	return v
 }
 
 // awaitAgents gives a new leader's agents a moment to check in.

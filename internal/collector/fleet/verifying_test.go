@@ -11,6 +11,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/verify"
 )
 
 func TestAFindingsCableThatTheTopologyLacksIsUntested(t *testing.T) {
@@ -33,5 +34,13 @@ func TestAFindingsCableThatTheTopologyLacksIsUntested(t *testing.T) {
 	untested := func(v api.Verification) bool { return v.Outcome == api.Untested && v.Directions[0].Link == renamed }
 	if len(results) != 2 || !slices.ContainsFunc(results, untested) {
 		t.Errorf("got %+v", results)
+	}
+}
+
+func TestATestThatPanicsLeavesItsCableUntested(t *testing.T) {
+	t.Parallel()
+	topo := parse(t, threeHosts)
+	if v := testCable(t.Context(), &verify.Fleet{Topology: topo}, 0, nil); v.Outcome != api.Untested { // it has no clock
+		t.Errorf("got %+v", v)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"dropsight/internal/collector/contain"
 	"dropsight/internal/collector/replica"
 )
 
@@ -115,7 +116,11 @@ func (b *Batcher[T]) RunPaced(period func() time.Duration, deal func(context.Con
 		for i, p := range batch {
 			requests[i] = p.request
 		}
-		leader, err := deal(b.life, requests)
+		var leader string
+		err := contain.Call(b.life, "a batch of agents' requests", func() (err error) {
+			leader, err = deal(b.life, requests)
+			return err
+		})
 		for _, p := range batch {
 			p.done <- outcome{leader, err}
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"runtime"
 	"sync/atomic"
 
@@ -8,6 +9,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/codec"
+	"dropsight/internal/collector/contain"
 )
 
 const (
@@ -39,7 +41,7 @@ func decodeWave(records []record, page []api.SavedReport) (int, error) {
 	var group errgroup.Group
 	group.SetLimit(max(runtime.GOMAXPROCS(0)-1, 1))
 	for first := 0; first < len(page); first += share {
-		group.Go(func() (err error) {
+		decode := func() (err error) {
 			size := 0
 			for i := first; i < min(first+share, len(page)) && err == nil; i++ {
 				err = records[i].decode(&page[i].Report)
@@ -47,7 +49,8 @@ func decodeWave(records []record, page []api.SavedReport) (int, error) {
 			}
 			memory.Add(int64(size))
 			return err
-		})
+		}
+		group.Go(func() error { return contain.Call(context.Background(), "the decoding of reports", decode) })
 	}
 	err := group.Wait()
 	return int(memory.Load()), err

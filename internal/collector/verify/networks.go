@@ -7,9 +7,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/contain"
 	"dropsight/internal/topology"
 )
 
@@ -37,13 +39,16 @@ func cableInAll(
 		part.Spare[host] /= float64(len(networks))
 	}
 	results := make([]api.Verification, len(networks))
-	var tests sync.WaitGroup
+	var tests errgroup.Group
 	seed := random.Uint64()
 	for i, network := range networks {
 		random := rand.New(rand.NewPCG(seed, uint64(i)))
-		tests.Go(func() { results[i] = cableIn(ctx, &part, network, link, harmed, random) })
+		test := func() { results[i] = cableIn(ctx, &part, network, link, harmed, random) }
+		tests.Go(func() error { return contain.Run(ctx, "a test of a cable", test) })
 	}
-	tests.Wait()
+	if err := tests.Wait(); err != nil {
+		return Untested(fleet.Topology.API(link), err.Error())
+	}
 	v := summarize(together(networks, results, 0), together(networks, results, 1))
 	for _, r := range results {
 		if v.Traffic == nil || r.Traffic.MaxBytes < v.Traffic.MaxBytes {
