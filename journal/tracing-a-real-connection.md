@@ -20,7 +20,7 @@ now a constant, and its complement where the constant happens to be right.
 The kernel hands an ICMP error to the socket that it quotes. TCP ignores one whose sequence number is outside the window, so the probes carry a random
 one, which also tells the distance when a router quotes only 8 bytes. UDP ignores "time exceeded" unless the socket has `IP_RECVERR`.
 An agent with only `CAP_NET_RAW` cannot filter the reply, so it asks `sock_diag` for that option and refuses. The kernel does not show the IPv6 option.
-Refusing every live IPv6 UDP flow was the alternative, and the manual has the limit instead.
+Refusing every live IPv6 UDP flow was the alternative, and [was chosen later](path-left-state-on-servers.md).
 
 ## The same path as the connection
 

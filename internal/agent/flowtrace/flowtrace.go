@@ -2,7 +2,6 @@
 package flowtrace
 
 import (
-	"fmt"
 	"math/bits"
 	"math/rand/v2"
 	"net/netip"
@@ -20,14 +19,16 @@ const (
 	// askAgain is the time between two rounds. A Linux router has an answer for each asker once a second,
 	// and beside a fault the agent's own traces leave it to this one only briefly.
 	askAgain = 50 * time.Millisecond
-	// labelWait is how long an IPv6 flow is watched for a packet that shows its label.
-	labelWait = time.Second
-	mostWait  = 10 * time.Second
+	// ownWait is how long a flow is watched for a packet that shows its IPv6 label, or the way that it leaves the host.
+	ownWait  = time.Second
+	mostWait = 10 * time.Second
 )
 
 // Sockets are those of one flow. See hostnet.FlowSockets.
 type Sockets interface {
+	SeveralExits() bool
 	HearOwn() error
+	FollowOwn() error
 	HearReplies() error
 	Receive(wait time.Duration) []byte
 	Send(packet []byte) error
@@ -45,11 +46,12 @@ type tracer struct {
 func Trace(sockets Sockets, task api.FlowTask) (result api.FlowTrace, err error) {
 	t := &tracer{FlowTask: task, sockets: sockets, flow: wire.Flow{Tuple: task.Tuple, Mark: rand.Uint32()}}
 	t.path.Hops = make([]netip.Addr, bits.Len16(task.Ask))
-	if task.Tuple.Src.Is6() {
-		if err := sockets.HearOwn(); err != nil {
+	if task.Tuple.Src.Is6() || sockets.SeveralExits() {
+		seen, err := t.followOwn()
+		if err != nil {
 			return result, err
 		}
-		result.Unlabelled = !t.await(labelWait, t.readLabel)
+		result.Unlabelled = !seen && task.Tuple.Src.Is6()
 	}
 	if err := sockets.HearReplies(); err != nil {
 		return result, err
@@ -58,7 +60,7 @@ func Trace(sockets Sockets, task api.FlowTask) (result api.FlowTrace, err error)
 	for end := clock.Mono() + min(task.Wait, mostWait); !complete() && clock.Mono() < end; {
 		for _, hop := range t.silent() {
 			if err := t.ask(hop); err != nil {
-				return result, fmt.Errorf("send to %s: %w", task.Tuple.Dst, err)
+				return result, err
 			}
 		}
 		if !complete() {
@@ -67,6 +69,14 @@ func Trace(sockets Sockets, task api.FlowTask) (result api.FlowTrace, err error)
 	}
 	result.Path = t.path
 	return result, nil
+}
+
+// followOwn waits for one of the flow's packets, and has the probes take its label and its way out of the host.
+func (t *tracer) followOwn() (seen bool, err error) {
+	if err := t.sockets.HearOwn(); err != nil || !t.await(ownWait, t.readLabel) {
+		return false, err
+	}
+	return true, t.sockets.FollowOwn()
 }
 
 // silent returns the hops that are to be asked and have not answered, up to the last switch.
@@ -83,10 +93,14 @@ func (t *tracer) silent() (hops []int) {
 }
 
 func (t *tracer) ask(hop int) error {
-	if !slices.Contains(t.silent(), hop) {
+	silent, probe := t.silent(), t.flow.Probe
+	if !slices.Contains(silent, hop) {
 		return nil
 	}
-	if err := t.sockets.Send(t.flow.Probe(uint8(hop + 1))); err != nil {
+	if silent[0] < hop { // that switch may be the last, so this probe may reach the peer
+		probe = t.flow.CutProbe
+	}
+	if err := t.sockets.Send(probe(uint8(hop + 1))); err != nil {
 		return err
 	}
 	if t.path.Asked&(1<<hop) == 0 {

@@ -23,6 +23,8 @@ type network struct {
 
 func (n *network) HearOwn() error     { n.waiting = [][]byte{n.own}; return nil }
 func (n *network) HearReplies() error { n.waiting = nil; return nil }
+func (n *network) FollowOwn() error   { return nil }
+func (n *network) SeveralExits() bool { return false }
 func (n *network) Close()             {}
 
 func (n *network) Receive(wait time.Duration) (packet []byte) {

@@ -1,14 +1,10 @@
 package hostnet
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
-	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
@@ -18,96 +14,69 @@ import (
 )
 
 // FlowSockets send probes on another program's five-tuple, and hear what concerns it. They take no port.
+//
+// Probes leave as whole frames, past the host's IP stack. So they make no entry in connection tracking,
+// change none, and are not translated. None is sent while a switch's reply could disturb a socket.
 type FlowSockets struct {
-	tuple       api.Tuple
-	raw, packet int
-	buffer      [1500]byte
+	tuple  api.Tuple
+	packet int
+	guard  *flowGuard
+	route  flowRoute
+	exit   flowExit // of the probes; it has no index until it is known
+	latest flowExit // of the packet that Receive last returned
+	buffer [1500]byte
 }
 
 // OpenFlow returns sockets that hear nothing until HearOwn or HearReplies is called.
-func OpenFlow(t api.Tuple) (*FlowSockets, error) {
-	if t.Proto == "udp" && wantsErrors(t) {
-		return nil, errors.New("its socket asks for ICMP errors, so the switches' answers would disturb it")
-	}
-	index, err := egressOf(t)
-	if err != nil {
-		return nil, fmt.Errorf("look up the route to %s: %w", t.Dst, err)
-	}
-	s := &FlowSockets{tuple: t}
-	if s.raw, err = openRaw(t.Src, []option{{unix.SOL_SOCKET, unix.SO_BINDTODEVICE, index}}); err != nil {
+func OpenFlow(t api.Tuple) (_ *FlowSockets, err error) {
+	s := &FlowSockets{tuple: t, packet: -1}
+	if s.guard, err = openFlowGuard(t); err != nil {
 		return nil, err
 	}
-	if s.packet, err = packetSocket(); err != nil {
-		unix.Close(s.raw)
-		return nil, err
-	}
-	if err = reject.attach(s.packet); err == nil {
-		err = unix.Bind(s.packet, &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_ALL)})
-	}
-	if err != nil {
+	if err = s.open(); err != nil {
 		s.Close()
-		return nil, fmt.Errorf("listen with a packet socket: %w", err)
+		return nil, err
 	}
 	return s, nil
 }
 
-// egressOf returns the interface by which the host routes a five-tuple. A raw socket would be routed without the ports.
-func egressOf(t api.Tuple) (int, error) {
-	family, _ := sockaddr(netip.AddrPortFrom(t.Dst, 0))
-	bits := uint8(t.Dst.BitLen())
-	request := nl.NewNetlinkRequest(unix.RTM_GETROUTE, 0)
-	request.AddData(&nl.RtMsg{RtMsg: unix.RtMsg{Family: uint8(family), Dst_len: bits, Src_len: bits}})
-	request.AddData(nl.NewRtAttr(unix.RTA_DST, t.Dst.AsSlice()))
-	request.AddData(nl.NewRtAttr(unix.RTA_SRC, t.Src.AsSlice()))
-	request.AddData(nl.NewRtAttr(unix.RTA_IP_PROTO, []byte{wire.Protocol(t)}))
-	request.AddData(nl.NewRtAttr(unix.RTA_SPORT, nl.BEUint16Attr(t.SrcPort)))
-	request.AddData(nl.NewRtAttr(unix.RTA_DPORT, nl.BEUint16Attr(t.DstPort)))
-	replies, err := request.Execute(unix.NETLINK_ROUTE, unix.RTM_NEWROUTE)
+func (s *FlowSockets) open() (err error) {
+	if err = s.guard.check(); err != nil {
+		return err
+	}
+	if s.route, err = routeOf(s.tuple); err != nil {
+		return fmt.Errorf("look up the route to %s: %w", s.tuple.Dst, err)
+	}
+	if s.packet, err = unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0); err == nil {
+		err = reject.attach(s.packet)
+	}
+	if err == nil {
+		err = unix.Bind(s.packet, &unix.SockaddrLinklayer{Protocol: htons(unix.ETH_P_ALL)})
+	}
 	if err != nil {
-		return 0, err
+		return fmt.Errorf("listen with a packet socket: %w", err)
 	}
-	for _, reply := range replies {
-		if hops := parseRoute(reply).hops; len(hops) > 0 {
-			return hops[0].index, nil
-		}
-	}
-	return 0, errors.New("it has no interface")
+	return nil
 }
 
-// wantsErrors reports whether the UDP socket that would get a five-tuple's ICMP errors is known to have IP_RECVERR.
-// Any other ignores "time exceeded". Linux tells from 5.10 on, and only for IPv4.
-func wantsErrors(t api.Tuple) bool {
-	const sockopt, recvErr, messageSize = 22, 1, 72 // INET_DIAG_SOCKOPT, its first bit, and struct inet_diag_msg
-	if !t.Src.Is4() {
-		return false
-	}
-	// This is struct inet_diag_req_v2. UDP looks the socket up as for an arriving packet, so the peer comes first.
-	query := append([]byte{unix.AF_INET, unix.IPPROTO_UDP, 0, 0}, 0xff, 0xff, 0xff, 0xff)
-	query = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(query, t.DstPort), t.SrcPort)
-	query = slices.Concat(query, t.Dst.AsSlice(), make([]byte, 12), t.Src.AsSlice(), make([]byte, 12+4))
-	request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, 0)
-	request.AddRawData(append(query, slices.Repeat([]byte{0xff}, 8)...))          // no cookie
-	replies, _ := request.Execute(unix.NETLINK_SOCK_DIAG, nl.SOCK_DIAG_BY_FAMILY) // it fails if there is no socket
-	return slices.ContainsFunc(replies, func(reply []byte) bool {
-		attributes, _ := nl.ParseRouteAttrAsMap(reply[min(messageSize, len(reply)):])
-		options := attributes[sockopt].Value
-		return len(options) > 0 && options[0]&recvErr != 0
-	})
-}
-
-func (s *FlowSockets) family() family {
-	if s.tuple.Src.Is4() {
+func familyOf(t api.Tuple) family {
+	if t.Src.Is4() {
 		return families[0]
 	}
 	return families[1]
 }
 
-// hear takes the packets of a protocol that have the flow's ports at an offset. What is waiting is dropped.
-func (s *FlowSockets) hear(proto, portsAt uint32) error {
-	f := s.family()
+// matching accepts the packets of a protocol that have the flow's ports at an offset from their IP header.
+func (s *FlowSockets) matching(proto, portsAt uint32) program {
+	const ip = 1<<32 - 0x100000 // SKF_NET_OFF
+	f := familyOf(s.tuple)
 	from, to := rotation.Range{First: s.tuple.SrcPort, Count: 1}, rotation.Range{First: s.tuple.DstPort, Count: 1}
-	filter := when(extension(bpf.ExtProto), bpf.JumpEqual, f.etherType,
-		when(byteAt(f.protoAt), bpf.JumpEqual, proto, portIn(portsAt, from, portIn(portsAt+2, to, accept))))
+	return when(extension(bpf.ExtProto), bpf.JumpEqual, f.etherType,
+		when(byteAt(ip+f.protoAt), bpf.JumpEqual, proto, portIn(ip+portsAt, from, portIn(ip+portsAt+2, to, accept))))
+}
+
+// hear takes what a filter accepts. What is waiting is dropped.
+func (s *FlowSockets) hear(filter program) error {
 	_ = reject.attach(s.packet) // so that a busy flow cannot keep the queue from emptying
 	for s.Receive(0) != nil {
 		continue
@@ -115,31 +84,68 @@ func (s *FlowSockets) hear(proto, portsAt uint32) error {
 	return append(filter, reject...).attach(s.packet)
 }
 
-// HearOwn has Receive return packets that the flow itself sends.
-func (s *FlowSockets) HearOwn() error { return s.hear(uint32(wire.Protocol(s.tuple)), s.family().size) }
+// HearOwn has Receive return packets that the flow itself sends. That of a VLAN comes from the VLAN's interface.
+func (s *FlowSockets) HearOwn() error {
+	own := s.matching(uint32(wire.Protocol(s.tuple)), familyOf(s.tuple).size)
+	return s.hear(when(extension(bpf.ExtType), bpf.JumpEqual, unix.PACKET_OUTGOING,
+		when(extension(bpf.ExtVLANTagPresent), bpf.JumpEqual, 0, own)))
+}
 
 // HearReplies has Receive return ICMP messages about the flow.
-func (s *FlowSockets) HearReplies() error { return s.hear(s.family().icmp, 2*s.family().size+8) }
+func (s *FlowSockets) HearReplies() error {
+	f := familyOf(s.tuple)
+	return s.hear(s.matching(f.icmp, 2*f.size+8))
+}
 
 // Receive returns a packet from its IP header on, or nil if none comes in time. It is valid until the next call.
 func (s *FlowSockets) Receive(wait time.Duration) []byte {
 	ready := []unix.PollFd{{Fd: int32(s.packet), Events: unix.POLLIN}}
 	_, _ = unix.Poll(ready, int(max(wait, 0).Milliseconds())) // an interruption only ends the wait early
-	n, _, err := unix.Recvfrom(s.packet, s.buffer[:], unix.MSG_DONTWAIT)
-	if err != nil {
+	n, from, err := unix.Recvfrom(s.packet, s.buffer[:], unix.MSG_DONTWAIT)
+	link, ok := from.(*unix.SockaddrLinklayer)
+	if err != nil || !ok {
 		return nil
 	}
-	return s.buffer[:n]
+	size := 0
+	if link.Hatype == unix.ARPHRD_ETHER {
+		size = min(ethernetSize, n)
+	}
+	s.latest = flowExit{link.Ifindex, s.buffer[:size]}
+	return s.buffer[size:n]
 }
 
-// Send sends a whole IP packet to the flow's peer.
-func (s *FlowSockets) Send(packet []byte) error {
-	_, to := sockaddr(netip.AddrPortFrom(s.tuple.Dst, 0))
-	return unix.Sendto(s.raw, packet, 0, to)
+// SeveralExits reports whether the host's route to the peer has more than one next hop.
+// A socket may then choose by something other than its five-tuple.
+func (s *FlowSockets) SeveralExits() bool { return s.route.several }
+
+// FollowOwn has the probes leave as the packet that Receive has just returned did.
+func (s *FlowSockets) FollowOwn() error {
+	_, err := fabricLink(s.latest.index)
+	if err == nil {
+		s.exit = flowExit{s.latest.index, slices.Clone(s.latest.header)}
+	}
+	return err
+}
+
+// Send sends a whole IP packet towards the flow's peer.
+func (s *FlowSockets) Send(packet []byte) (err error) {
+	if err = s.guard.check(); err != nil { // the flow may have begun meanwhile
+		return err
+	}
+	if s.exit.index == 0 {
+		if s.exit, err = s.route.exit(s.tuple); err != nil {
+			return err
+		}
+	}
+	to := &unix.SockaddrLinklayer{Protocol: htons(uint16(familyOf(s.tuple).etherType)), Ifindex: s.exit.index}
+	if err = unix.Sendto(s.packet, slices.Concat(s.exit.header, packet), unix.MSG_DONTWAIT, to); err != nil {
+		return fmt.Errorf("send to %s: %w", s.tuple.Dst, err)
+	}
+	return nil
 }
 
 // Close waits for every CPU of the host.
 func (s *FlowSockets) Close() {
-	unix.Close(s.raw)
+	s.guard.close()
 	unix.Close(s.packet)
 }

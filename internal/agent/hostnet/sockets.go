@@ -129,6 +129,11 @@ func sockaddr(at netip.AddrPort) (family int, name unix.Sockaddr) {
 	return unix.AF_INET6, &unix.SockaddrInet6{Addr: at.Addr().As16(), Port: int(at.Port())}
 }
 
+func addressFamily(a netip.Addr) int {
+	family, _ := sockaddr(netip.AddrPortFrom(a, 0))
+	return family
+}
+
 func bind(kind, protocol int, at netip.AddrPort, options []option) (int, error) {
 	family, name := sockaddr(at)
 	fd, err := unix.Socket(family, kind|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, protocol)

@@ -34,14 +34,24 @@ func Protocol(t api.Tuple) uint8 {
 // Probe returns the IP packet that makes the switch at the given distance answer. Its TCP or UDP checksum is wrong:
 // switches do not look at that, and if the packet does get to the peer, its kernel drops it before any socket.
 // A reply may quote only 8 bytes, so the distance is in the UDP length or the sequence number.
-func (f Flow) Probe(distance uint8) []byte {
+func (f Flow) Probe(distance uint8) []byte { return f.probe(distance, false) }
+
+// CutProbe is a Probe that is shorter than its TCP or UDP header says. Connection tracking then ignores it even with
+// nf_conntrack_checksum off. A strict switch may drop it, so it is only for probes that may reach the peer.
+func (f Flow) CutProbe(distance uint8) []byte { return f.probe(distance, true) }
+
+func (f Flow) probe(distance uint8, cut bool) []byte {
+	words, padding := uint8(tcpSize/4), distance
+	if cut {
+		words, padding = words+1, 0
+	}
 	body := be.AppendUint16(be.AppendUint16(nil, f.SrcPort), f.DstPort)
 	checksumAt := 6
 	if f.Proto == "tcp" {
 		body = be.AppendUint32(be.AppendUint32(body, f.Mark+uint32(distance)), 0)
-		body, checksumAt = append(body, tcpSize/4<<4, tcpAck, 0, 0, 0, 0, 0, 0), 16
+		body, checksumAt = append(body, words<<4, tcpAck, 0, 0, 0, 0, 0, 0), 16
 	} else {
-		body = append(be.AppendUint16(body, udpSize+uint16(distance)), make([]byte, 2+distance)...)
+		body = append(be.AppendUint16(body, udpSize+uint16(distance)), make([]byte, 2+padding)...)
 	}
 	addrs, proto := slices.Concat(f.Src.AsSlice(), f.Dst.AsSlice()), Protocol(f.Tuple)
 	right := ^fold(sum(addrs) + uint64(proto) + uint64(len(body)) + sum(body))
@@ -50,13 +60,32 @@ func (f Flow) Probe(distance uint8) []byte {
 		wrong = ^wrong
 	}
 	be.PutUint16(body[checksumAt:], wrong)
+	return f.wrap(body, addrs, proto, distance)
+}
 
+// ShortReply returns a "time exceeded" from the flow's host to itself, whose quote of the flow ends after the ports.
+// That is enough for connection tracking to find the flow, but too little to tell a socket, or for NAT to rewrite.
+// So Linux refuses to send it if it translates the flow, and otherwise delivers it to nobody.
+func (f Flow) ShortReply() []byte {
+	const portsSize = 4
+	addrs := slices.Concat(f.Src.AsSlice(), f.Src.AsSlice())
+	quote := f.Probe(1)[:Overhead(f.Src)-udpSize+portsSize]
+	body, proto, pseudo := append([]byte{11, 0, 0, 0, 0, 0, 0, 0}, quote...), uint8(protoICMP), uint64(0)
+	if f.Src.Is6() {
+		body[0], proto, pseudo = 3, protoICMPv6, sum(addrs)+protoICMPv6+uint64(len(body))
+	}
+	be.PutUint16(body[2:], ^fold(pseudo+sum(body)))
+	return f.wrap(body, addrs, proto, 1)
+}
+
+// wrap puts an IP header in front of body.
+func (f Flow) wrap(body, addrs []byte, proto, ttl uint8) []byte {
 	if f.Src.Is6() {
 		header := be.AppendUint16(be.AppendUint32(nil, 6<<28|f.Label), uint16(len(body)))
-		return slices.Concat(header, []byte{proto, distance}, addrs, body)
+		return slices.Concat(header, []byte{proto, ttl}, addrs, body)
 	}
 	header := be.AppendUint16([]byte{0x45, 0}, uint16(ipv4Size+len(body)))
-	header = append(append(header, 0, 0, dontFrag>>8, 0, distance, proto, 0, 0), addrs...)
+	header = append(append(header, 0, 0, dontFrag>>8, 0, ttl, proto, 0, 0), addrs...)
 	be.PutUint16(header[ipChecksumAt:], ^fold(sum(header)))
 	return append(header, body...)
 }
@@ -66,11 +95,14 @@ func (f Flow) is(p *packet) bool {
 	return ports && p.proto == Protocol(f.Tuple) && p.src == f.Src && p.dst == f.Dst
 }
 
-// LabelOf returns the flow label of an IPv6 packet, if that is one of the flow's own.
+// LabelOf returns the flow label of a packet, if that is one of the flow's own. For IPv4 it is 0.
 func (f Flow) LabelOf(b []byte) (uint32, bool) {
 	p, ok := parsePacket(b)
-	if !ok || p.isIPv4() || !f.is(&p) || p.ttl <= MaxDistance { // another trace of the flow has a low hop limit
+	if !ok || !f.is(&p) || p.ttl <= MaxDistance { // another trace of the flow has a low hop limit
 		return 0, false
+	}
+	if p.isIPv4() {
+		return 0, true
 	}
 	return be.Uint32(p.ip) & labelBits, true
 }

@@ -143,6 +143,16 @@ func TestNothingIsSentWithinARack(t *testing.T) {
 	}
 }
 
+func TestAPausedRackMateIsNotClean(t *testing.T) {
+	r := newRig(t, 2, 2, 4)
+	own, _ := r.Named(a)
+	r.idle = map[topology.DeviceID]string{own: "paused"}
+	p := r.ask(t, "host-0-0-0-1", a)
+	if p.Outcome != api.CannotSay || len(p.Forward) != 2 || !strings.Contains(fmt.Sprint(p.Doubts), "is paused") {
+		t.Errorf("%+v", p)
+	}
+}
+
 func TestBadFiveTuplesAreExplained(t *testing.T) {
 	r := newRig(t, 2, 2, 4)
 	for text, want := range map[string]string{

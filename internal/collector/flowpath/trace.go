@@ -17,7 +17,7 @@ import (
 const (
 	// traceWait gives a switch that answers once a second three chances.
 	traceWait = 3200 * time.Millisecond
-	// traceDue also covers the wait for an IPv6 flow's label, and the last round.
+	// traceDue also covers the wait for one of the flow's own packets, and the last round.
 	traceDue = traceWait + 1500*time.Millisecond
 	// sure is the chance from which a crossing is proved.
 	sure = 0.995
@@ -67,9 +67,9 @@ func (fleet *Fleet) Trace(ctx context.Context, t api.Tuple) ([2]*Way, error) {
 		result, answered := results[name]
 		var why string
 		switch {
-		case w.withinARack():
 		case fleet.Idle[w.Host] != "":
 			why = "its agent is " + fleet.Idle[w.Host]
+		case w.withinARack():
 		case !answered:
 			why = "its agent did not answer"
 		case result.Flow == nil:
