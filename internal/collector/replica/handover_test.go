@@ -12,7 +12,7 @@ import (
 	"dropsight/internal/collector/store/kv"
 )
 
-// slowDisks makes each write to the nodes' logs wait about half a second, and keeps writing, until the test ends.
+// slowDisks makes each write to the nodes' logs wait for anything up to a second, and keeps writing, until the test ends.
 func (g *group) slowDisks(nodes ...*testNode) {
 	ctx, cancel := context.WithCancel(g.Context())
 	var running sync.WaitGroup
@@ -24,8 +24,15 @@ func (g *group) slowDisks(nodes ...*testNode) {
 			}
 		})
 	}
+	g.keepWriting()
+}
+
+// keepWriting commits one command after another, until the test ends.
+func (g *group) keepWriting() {
+	var running sync.WaitGroup
+	g.Cleanup(running.Wait)
 	running.Go(func() {
-		for clock.Sleep(ctx, 2*tick) {
+		for clock.Sleep(g.Context(), 2*tick) {
 			if n := g.leading(); n != nil {
 				g.tryWrite(n)
 			}
@@ -66,15 +73,29 @@ func TestALeaderWithAHungDiskHandsOverToASlowOne(t *testing.T) {
 
 func TestALeaderStaysWhileAllDisksAreSlow(t *testing.T) {
 	t.Parallel()
-	g := running(t, 3)
-	term := g.leader().leadership.Load()
-	g.slowDisks(g.nodes...)
-	g.eventually("the leader's disk counts as slow", func() bool {
-		strain, _ := ask(term.s, func() float64 { return term.s.strain })
-		return strain > tooStrained
-	})
-	if !clock.Sleep(term.ctx, 3*handOverTimeout) {
-		t.Error("it handed over")
+	for name, writes := range map[string]struct{ leader, followers time.Duration }{
+		"alike":                       {time.Second, time.Second},
+		"alike, and less slow":        {500 * time.Millisecond, 500 * time.Millisecond},
+		"the others a little quicker": {time.Second, 800 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := running(t, 3)
+			leader := g.leader()
+			term := leader.leadership.Load()
+			for _, n := range g.others(leader) {
+				n.node.Load().current.Load().log.slowedBy.Store(int64(writes.followers))
+			}
+			term.s.log.slowedBy.Store(int64(writes.leader))
+			g.keepWriting()
+			g.eventually("the leader's disk counts as slow", func() bool {
+				strain, _ := ask(term.s, func() float64 { return term.s.strain })
+				return strain > tooStrained
+			})
+			if !clock.Sleep(term.ctx, 3*handOverTimeout) {
+				t.Error("its term ended")
+			}
+		})
 	}
 }
 

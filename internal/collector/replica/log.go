@@ -35,7 +35,8 @@ type raftLog struct {
 	db    *kv.DB
 	holds atomic.Int32 // of snapshots
 
-	brimming atomic.Bool // it is past even the stretched limit
+	brimming atomic.Bool  // it is past even the stretched limit
+	slowedBy atomic.Int64 // nanoseconds that tests add to each write
 
 	// The rest belongs to whoever calls save.
 	hard  *raftpb.HardState
@@ -125,6 +126,7 @@ func (l *raftLog) save(batch []*raftpb.Message, applied uint64) error {
 	if !dirty {
 		return nil
 	}
+	time.Sleep(time.Duration(l.slowedBy.Load()))
 	err := l.db.Update(func(tx *kv.Tx) error {
 		for _, m := range batch {
 			if err := l.write(tx, m.Entries); err != nil {
