@@ -86,7 +86,9 @@ func (m *Manager) ServeVerifyBatch(w http.ResponseWriter, r *http.Request) error
 			if results[i].Outcome == api.Untested && clock.Mono()-began < retestWithin {
 				var alone []api.Verification
 				alone, err = m.testInTurn(r.Context(), o, links[i:i+1], findings, request.Size)
-				copy(results[i:], alone)
+				if copy(results[i:], alone); errors.Is(err, errTopologyChanged) { // the first results stand
+					err = nil
+				}
 			}
 		}
 		if err == nil {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -16,7 +17,8 @@ import (
 // failuresNote holds verify.Failures.
 const failuresNote = "collector/failed-tests"
 
-// record dates and signs results, and adds them to their cables and to those of the findings that have them.
+// record signs results, and adds them to their cables and to those of the findings that have them.
+// It dates those that no probes were sent for. One that a later test has overtaken joins only its cable's history.
 func (m *Manager) record(o *orders, results []api.Verification, by string, findings []api.Finding) error {
 	m.registry.turns.Saving.Lock()
 	defer m.registry.turns.Saving.Unlock()
@@ -26,11 +28,20 @@ func (m *Manager) record(o *orders, results []api.Verification, by string, findi
 	}
 	var change store.Change
 	for i := range results {
-		results[i].At, results[i].By = m.Wall(), by
-		if link, known := o.topology.Find(results[i].Directions[0].Link); known {
-			results[i] = o.topology.LabelTest(results[i], link)
+		results[i].At, results[i].By = cmp.Or(results[i].At, m.Wall()), by
+		link, known := o.topology.Find(results[i].Directions[0].Link)
+		if !known {
+			continue
 		}
-		v := results[i]
+		v := o.topology.LabelTest(results[i], link)
+		results[i] = v
+		saved, err := m.Tests(o.topology, link)
+		if err != nil {
+			return err
+		}
+		if overtaken(v, append(saved, failures.Of(o.topology, link)...), m.Wall()) {
+			continue
+		}
 		failures.Note(o.topology, v)
 		ids, err := m.joinedBy(o, v, findings)
 		if err != nil {
@@ -47,6 +58,15 @@ func (m *Manager) record(o *orders, results []api.Verification, by string, findi
 		return err
 	}
 	return m.Change(change)
+}
+
+// overtaken reports whether one of a cable's saved tests was made after a result, and settles no less.
+// A date in the future comes from a clock that was wrong, and must not keep new results out.
+func overtaken(v api.Verification, saved []api.Verification, now time.Time) bool {
+	return slices.ContainsFunc(saved, func(other api.Verification) bool {
+		later := other.At.After(v.At) && !other.At.After(now)
+		return later && (other.Outcome != api.Untested || v.Outcome == api.Untested)
+	})
 }
 
 // joinedBy returns the findings that a result joins: those from before the test that have its cable, and if it failed,

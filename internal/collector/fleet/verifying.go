@@ -32,6 +32,10 @@ const (
 	relatedFor = 30 * 24 * time.Hour
 )
 
+// errTopologyChanged has the caller ask again. Under the old topology, traces could place probes on the wrong cable.
+var errTopologyChanged = httpapi.Refuse(http.StatusServiceUnavailable,
+	"the topology changed while the test waited for its turn: ask again")
+
 // ServeVerify tests cables, and adds the results to their findings.
 func (m *Manager) ServeVerify(w http.ResponseWriter, r *http.Request) error {
 	var request api.VerifyRequest
@@ -158,9 +162,6 @@ func (m *Manager) testInTurn(
 		return nil, httpapi.Refuse(http.StatusServiceUnavailable, "the test did not get its turn: %v", err)
 	}
 	defer release()
-	if present := m.orders.Load(); present.topology == o.topology { // hosts may have been paused meanwhile
-		o = present
-	}
 	testing, stop := context.WithCancel(m.Ctx)
 	defer stop()
 	defer context.AfterFunc(caller, func() {
@@ -181,6 +182,11 @@ func cableIDs(t *topology.Topology, links []topology.LinkID) (cables []string) {
 func (m *Manager) testNow(
 	ctx context.Context, o *orders, links []topology.LinkID, findings []api.Finding, size int,
 ) ([]api.Verification, error) {
+	present := m.orders.Load() // hosts may have been paused meanwhile
+	if present.topology != o.topology {
+		return nil, errTopologyChanged
+	}
+	o = present
 	m.awaitAgents(o)
 	fleet, err := m.testers(o, len(links))
 	if err != nil {
@@ -201,7 +207,10 @@ func (m *Manager) testNow(
 		go func() { // the first call is slow, and the verdict needs it; the test meets any failure again
 			_ = contain.Run(m.Ctx, "the search for twin links", func() { o.topology.Twins(link) })
 		}()
-		tests.Go(func() { results[i] = testCable(ctx, fleet, link, harmed) })
+		tests.Go(func() {
+			results[i] = testCable(ctx, fleet, link, harmed)
+			results[i].At = m.Wall() // it may be saved minutes later, when the others have ended
+		})
 	}
 	if tests.Wait(); m.Ctx.Err() != nil {
 		return nil, replica.ErrNotLeader

@@ -26,6 +26,16 @@ func (f Failures) Note(t *topology.Topology, v api.Verification) {
 	}
 }
 
+// Of returns the failed test of a link's cable, if it has one.
+func (f Failures) Of(t *topology.Topology, link topology.LinkID) (failed []api.Verification) {
+	for _, way := range [...]topology.LinkID{link, t.Links[link].Reverse} {
+		if v, ok := f[t.StableLink(way)]; ok {
+			failed = append(failed, v)
+		}
+	}
+	return failed
+}
+
 // Since returns the failures after some time, newest first, of the cables that a topology has and under its names.
 func (f Failures) Since(t *topology.Topology, since time.Time) (failed []api.Verification) {
 	for id, v := range f {
