@@ -49,7 +49,15 @@ func topologyImportCommand() *cli.Command {
 }
 
 func writeWithLabels(w io.Writer, file []byte, labels api.Labels) error {
-	file, err := topology.WithLabels(file, labels)
+	inert := api.Labels{} // a topology's own names can have no controls, but labels can
+	for column, values := range labels {
+		shown := map[string]string{}
+		for device, value := range values {
+			shown[device] = render.Inert(value)
+		}
+		inert[render.Inert(column)] = shown
+	}
+	file, err := topology.WithLabels(file, inert)
 	if err == nil {
 		_, err = w.Write(file)
 	}

@@ -95,3 +95,11 @@ func TestTopologyShowPrintsTheLabelsThatWereLoaded(t *testing.T) {
 	o.run("topology load rack.csv", "")
 	o.run("topology show", "peer_port,room\na,host,eth0,198.18.0.2,tor,swp1,east\n")
 }
+
+func TestTopologyShowSpellsOutControlsInLabels(t *testing.T) {
+	o := operator{t}
+	defer o.serveRack()()
+	o.writeRack("peer_port\n", "peer_port,room\n", "swp1\n", "swp1,\x1b[2Jeast\n")
+	o.run("topology load rack.csv", "")
+	o.run("topology show", `tor,swp1,\x1b[2Jeast`)
+}

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -61,7 +60,7 @@ func (m *Manager) KeepDiary(keep time.Duration, labels api.Labels) {
 			if store.Note(tx, labelsNote) != nil {
 				return nil, nil
 			}
-			note, err := json.Marshal(labels)
+			note, err := encodeLabels(labels)
 			return map[string][]byte{labelsNote: note}, err
 		})
 	}

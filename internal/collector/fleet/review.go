@@ -116,9 +116,29 @@ func (m *Manager) ServeLabels(w http.ResponseWriter, r *http.Request) error {
 		}
 		labels[column] = folded
 	}
-	note, err := json.Marshal(labels)
+	note, err := encodeLabels(labels)
 	if err != nil {
 		return err
 	}
 	return httpapi.Done(w, m.Change(store.Change{Notes: map[string][]byte{labelsNote: note}}))
+}
+
+// encodeLabels refuses labels by their size as saved, which escapes can make six times that of a request.
+func encodeLabels(labels api.Labels) ([]byte, error) {
+	const longestText = 4096 // bytes
+	room := topology.MaxSize
+	for column, values := range labels {
+		texts := slices.Concat([]string{column}, slices.Collect(maps.Keys(values)), slices.Collect(maps.Values(values)))
+		for _, text := range texts {
+			if len(text) > longestText {
+				return nil, httpapi.BadRequest("%.40q has more than %d bytes", text, longestText)
+			}
+			quoted, _ := json.Marshal(text) // a string always encodes
+			if room -= len(quoted) + len(","); room < 0 {
+				return nil, httpapi.Refuse(http.StatusRequestEntityTooLarge,
+					"the labels take more than %d MiB as JSON", topology.MaxSize>>20)
+			}
+		}
+	}
+	return json.Marshal(labels)
 }
