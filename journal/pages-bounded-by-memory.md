@@ -8,6 +8,10 @@
 
 **The same sample counted one page many times.** Where retention had removed a period's reports, each page of the sample was the first one that remained, and `review` listed healthy links as faint. A page now counts only if it has the very reports that were asked for. A period with no such page is left unmeasured.
 
+**Heartbeats, by reading.** Those that wait for the locator were bounded by their bytes as sent, though decoding may make them 32 times as large. Each now counts as at least a quarter of its memory. One in JSON may take 2 MiB as CBOR, since an entry of `{}` grows to every required field.
+
+**Result.** The leader peaks at 435 MB under the same 300 reports.
+
 **Not kept.**
 - Workers that stop at a shared count of bytes. A page's end would depend on scheduling, and virtual runs must repeat.
 - A bound in bytes on pages of findings. Released clients take a short page for the end of the list, so they would silently lose findings. Findings are sent as they are saved, so they do not grow, and retention bounds them all.

@@ -14,5 +14,6 @@ Only the store's transactions, the locator and the HTTP servers recovered. A han
 **Tests.** `TestAPanicInADutyOrAHandlerIsANotice`, `TestABatchThatPanicsFailsAlone` and `TestATestThatPanicsLeavesItsCableUntested`.
 `FuzzNoRequestMakesACollectorPanic` sends a collector made-up heartbeats, reports, queries, commands and damaged topologies, and fails at any stack in its log but the locator's. Its first version tried little, since nine reports in ten were refused for speaking for another host, so it now checks that they are taken.
 24 further seeds of 1,500 requests gave no panic outside the locator. They made that fail 11 times, all in one place, where hits with counts near 2^63 overflow a sum.
+`FuzzAnUploadThatIsTakenCanBeSavedAndListed` and `FuzzAFrameThatIsReadCanBeWrittenAgain` cover the decoders. They found nothing in 250,000 and 316,000 inputs, and nor did `FuzzUnmarshal` in 830,000.
 
 **Cost:** one deferred call for each request.

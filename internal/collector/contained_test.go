@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/creds"
 )
 
@@ -31,5 +32,13 @@ func TestAPanicInADutyOrAHandlerIsANotice(t *testing.T) {
 	}
 	if notices := strings.Join(c.status().Notices, "\n"); strings.Count(notices, "through a bug") != 2 {
 		t.Errorf("the notices are: %s", notices)
+	}
+}
+
+func TestAHeartbeatInJSONCannotGrowWithoutBound(t *testing.T) {
+	t.Parallel()
+	body := `{"warnings": [{}` + strings.Repeat(",{}", 100_000) + `]}`
+	if grown, err := heartbeatFromJSON([]byte(body)); httpapi.StatusOf(err) != http.StatusRequestEntityTooLarge {
+		t.Errorf("%d bytes became %d: %v", len(body), len(grown), err)
 	}
 }

@@ -59,7 +59,11 @@ func heartbeatFromJSON(body []byte) ([]byte, error) {
 	if err := json.Unmarshal(body, &hb); err != nil {
 		return nil, httpapi.Malformed(err)
 	}
-	return api.Marshal(&hb)
+	body, err := api.Marshal(&hb)
+	if len(body) > 2*api.MaxUpload { // CBOR spells out the fields that JSON may leave out
+		return nil, httpapi.Refuse(http.StatusRequestEntityTooLarge, "the heartbeat has too many entries")
+	}
+	return body, err
 }
 
 // busyPeriod is the least time between a busy node's batches of heartbeats. A batch costs the leader as much as a heartbeat in it.

@@ -11,6 +11,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/clock"
+	"dropsight/internal/codec"
 	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/contain"
 	"dropsight/internal/collector/httpapi"
@@ -60,7 +61,7 @@ func (m *Manager) hear(ctx context.Context, b *Beat) (Answer, error) {
 	if err := ingest.Decode(b.Body, &hb); err != nil {
 		return Answer{}, httpapi.Malformed(err)
 	}
-	g := greeting{orders: o, hb: &hb, size: len(b.Body), now: now}
+	g := greeting{orders: o, hb: &hb, size: weigh(&hb, len(b.Body)), now: now}
 	if err := m.admit(&g, &identity.Caller{Holder: b.Holder, Source: b.Source}); err != nil {
 		if status := httpapi.StatusOf(err); status == http.StatusUnauthorized || status == http.StatusForbidden || status == http.StatusNotFound || status == http.StatusConflict {
 			m.registry.strangers.Refused(b.Source, &hb, err, clock.Mono(), m.Wall())
@@ -69,6 +70,13 @@ func (m *Manager) hear(ctx context.Context, b *Beat) (Answer, error) {
 	}
 	m.registry.strangers.Admitted(b.Source, &hb)
 	return m.greet(&g)
+}
+
+// weigh returns the bytes that a heartbeat counts as while it waits for the locator. Those are the bytes that it came
+// in, unless it has grown far more than usual: one with many short entries takes 32 times as much memory.
+func weigh(hb *api.Heartbeat, encoded int) int {
+	const usualGrowth = 4
+	return max(encoded, codec.Size(hb)/usualGrowth)
 }
 
 // greeting is a heartbeat that the leader is answering.
