@@ -22,6 +22,10 @@ import (
 // impactRows is how many rows of a list are shown without --all.
 const impactRows = 40
 
+// drainWithin is how long a drain has to take effect once --check-drain has called it safe. Another check that needs
+// the same cable waits that out, and still has half of its minute left for traces.
+const drainWithin = api.TracedWithin / 2
+
 func impactCommand() *cli.Command {
 	return judging(runImpact, &cli.Command{
 		Name:  "impact",
@@ -34,7 +38,7 @@ func impactCommand() *cli.Command {
 			&cli.BoolFlag{Name: "all", Usage: "list every host", Sources: env("all")},
 			&cli.BoolFlag{
 				Name: "check-drain", Sources: env("check-drain"),
-				Usage: "wait for fresh traces across the other links, and exit by the verdict",
+				Usage: "wait for fresh traces, exit by the verdict, and reserve a safe drain for 30 s",
 			},
 		),
 	})
@@ -82,6 +86,7 @@ func askImpact(ctx context.Context, c *client.Client, query url.Values) (*api.Im
 // awaitTraces counts only on cables that traces cross from now on, since one may have died a moment ago.
 func awaitTraces(ctx context.Context, c *client.Client, query url.Values, progress io.Writer) (*api.Impact, error) {
 	const poll, quietFor = 250 * time.Millisecond, 3 * time.Second
+	query.Set("reserve", drainWithin.String())
 	for began, told := clock.Mono(), false; ; {
 		waited := clock.Mono() - began
 		query.Set("within", waited.String())
@@ -91,7 +96,7 @@ func awaitTraces(ctx context.Context, c *client.Client, query url.Values, progre
 		}
 		if waited > quietFor && !told {
 			told = true
-			fmt.Fprintln(progress, "dropsight: waiting up to a minute for traces to cross the other links")
+			fmt.Fprintln(progress, "dropsight: waiting up to a minute, because", answer.Drain.Summary)
 		}
 		if !clock.Sleep(ctx, poll) {
 			return nil, ctx.Err()

@@ -17,6 +17,7 @@ authorization = b"Basic " + base64.b64encode(b"dropsight:" + os.environ["DRAIN_P
 tls = ssl.create_default_context(cafile=args.credentials)
 tls.load_cert_chain(args.credentials)
 HOLD, PATIENCE = 7, 60  # seconds to wait for traces: within one request, and in all
+COMMAND = 60  # seconds that a drain may take, in which the collectors let no other count on its cable
 STALE = 15  # seconds, which is more than dropsight leaves between two tries
 deciding = threading.Lock()  # so that two drains never race
 asked = {}  # by finding: when the hook began to wait for traces, and when it last looked
@@ -84,7 +85,7 @@ def objection(link, since):
         return f"{args.most} cables are drained already"
     waited = time.monotonic() - since
     impact = get("/v1/impact?" + urllib.parse.urlencode({
-        "device": link["from_device"], "port": link["from_port"], "within": f"{waited:.3f}s",
+        "device": link["from_device"], "port": link["from_port"], "within": f"{waited:.3f}s", "reserve": f"{COMMAND}s",
         "without": ",".join(urllib.parse.unquote(path.name) for path in others if ":" in path.name)}))
     if not impact:
         return "the topology does not have it, or the collectors are older than this hook"
@@ -121,7 +122,7 @@ def decide(event):
         asked[name] = since, now
         raise
     path.write_text(f"draining for {event['url']}\n")  # it counts even if the command fails half way
-    subprocess.run([args.command, link["from_device"], link["from_port"]], check=True, timeout=60)
+    subprocess.run([args.command, link["from_device"], link["from_port"]], check=True, timeout=COMMAND)
     path.write_text(f"drained for {event['url']}\n")
 
 

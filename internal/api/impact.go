@@ -4,10 +4,14 @@ import "time"
 
 // PathImpact gives a viewer an Impact on GET. Query: finding, or device and port. without lists cables that count as
 // drained, as DEVICE:PORT,... within is how lately a trace must have crossed a cable, or else TracedWithin.
+// reserve is for how long other drains must not count on the place, if its own drain is safe.
 const PathImpact = "/v1/impact"
 
 // TracedWithin is how lately traces must have crossed a cable for a Drain to count on it, unless the caller says.
 const TracedWithin = time.Minute
+
+// LongestReservation bounds the parameter reserve.
+const LongestReservation = time.Minute
 
 // Impact says whose traffic crosses a place, and what draining it would leave.
 type Impact struct {
@@ -41,7 +45,7 @@ const (
 type Drain struct {
 	Safety  Safety `json:"safety"`
 	Summary string `json:"summary"` // for people
-	// Pending says that the verdict is unknown only for want of traces, which may yet come.
+	// Pending says that the verdict is unknown only for want of evidence, which may yet come.
 	Pending bool `json:"pending,omitempty"`
 	// Left has an entry for each device that would lose a cable, the worst off first.
 	Left []CablesLeft `json:"left"`

@@ -248,10 +248,16 @@ func impactOn(t *testing.T, fabric api.Fabric, store *memory, r *http.Request) *
 			unfit[l] = unfit[l] || f.State == api.Open
 		}
 	}
-	state := impact.Fabric{
-		Topology: cabling,
-		Unfit:    func(l topology.LinkID) bool { return unfit[cabling.API(l)] },
-		Traced:   func(l topology.LinkID) bool { return traced[cabling.API(l)] },
+	state := impact.Fabric{Topology: cabling, States: make([]impact.State, len(cabling.Links))}
+	for l := range state.States {
+		switch link := cabling.API(topology.LinkID(l)); {
+		case unfit[link]:
+			state.States[l] = impact.Suspected
+		case traced[link]:
+			state.States[l] = impact.Traced
+		default:
+			state.States[l] = impact.Untraced
+		}
 	}
 	for l := range topology.LinkID(len(cabling.Links)) {
 		if link := cabling.API(l); link.FromDevice == r.FormValue("device") && link.FromPort == r.FormValue("port") {

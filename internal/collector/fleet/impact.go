@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strings"
@@ -9,7 +10,6 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/httpapi"
 	"dropsight/internal/collector/impact"
-	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
 	"dropsight/internal/topology"
 )
@@ -19,6 +19,7 @@ func (m *Manager) ServeImpact(w http.ResponseWriter, r *http.Request) error {
 	p := httpapi.NewParams(r)
 	id, device, port := p.Text("finding"), p.Text("device"), p.Text("port")
 	without, within := p.Text("without"), p.Duration("within", time.Hour)
+	reserve := p.Duration("reserve", api.LongestReservation)
 	if err := p.Err(); err != nil {
 		return err
 	}
@@ -39,12 +40,9 @@ func (m *Manager) ServeImpact(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	fabric, err := m.drainable(o, drained, within)
-	if err != nil {
-		return err
-	}
 	answer := api.Impact{Finding: id}
-	var links []topology.LinkID
+	var links, gone []topology.LinkID
+	var judge func(impact.Fabric) api.Drain
 	if id != "" {
 		f, err := m.Finding(r.Context(), id)
 		if err != nil {
@@ -53,13 +51,15 @@ func (m *Manager) ServeImpact(w http.ResponseWriter, r *http.Request) error {
 		if links = impact.LinksOf(o.topology, f); len(links) == 0 {
 			return httpapi.Refuse(http.StatusConflict, "%s names no link of the topology: give DEVICE:PORT", f.ID)
 		}
-		answer.Drain = fabric.DrainOf(f)
+		gone, _ = impact.Drained(o.topology, f)
+		judge = func(fabric impact.Fabric) api.Drain { return fabric.DrainOf(f) }
 	} else {
 		link, err := o.linkAt(device, port)
 		if err != nil {
 			return err
 		}
-		links, answer.Drain = []topology.LinkID{link, o.topology.Links[link].Reverse}, fabric.Drain(link)
+		links = []topology.LinkID{link, o.topology.Links[link].Reverse}
+		gone, judge = links, func(fabric impact.Fabric) api.Drain { return fabric.Drain(link) }
 	}
 	found := m.analysed(o)
 	avoided := func(l topology.LinkID) bool { return useOf(o, &found, l).Bypassed }
@@ -67,7 +67,40 @@ func (m *Manager) ServeImpact(w http.ResponseWriter, r *http.Request) error {
 	for _, l := range links {
 		answer.Links, answer.Idle = append(answer.Links, o.topology.API(l)), answer.Idle && avoided(l)
 	}
+	err = m.reserving(o, gone, reserve, func() (safe bool, err error) {
+		fabric, err := m.drainable(o, drained, within)
+		if err == nil {
+			answer.Drain = judge(fabric)
+		}
+		return answer.Drain.Safety == api.Safe, err
+	})
+	if err != nil {
+		return err
+	}
 	return httpapi.WriteJSON(w, answer)
+}
+
+// reserving calls judge, and reserves the links for so long if their drain is safe. Callers who reserve are judged one
+// at a time, so that no two count on each other's cables.
+func (m *Manager) reserving(o *orders, links []topology.LinkID, hold time.Duration, judge func() (bool, error)) error {
+	if hold > 0 {
+		m.reservation.Lock()
+		defer m.reservation.Unlock()
+	}
+	if safe, err := judge(); err != nil || !safe || hold == 0 {
+		return err
+	}
+	reserved, err := term.View(m.Term, impact.ReadReservations)
+	if err != nil {
+		return err
+	}
+	now := m.Timeline.Now()
+	reserved.Reserve(o.topology, links, now, now.Add(hold))
+	note, err := json.Marshal(reserved)
+	if err != nil {
+		return err
+	}
+	return m.SetNote(impact.ReservationsNote, note)
 }
 
 // ServeFinding gives one finding, with what a drain would leave.
@@ -103,26 +136,6 @@ func (m *Manager) WithDrains(findings ...api.Finding) []api.Finding {
 
 func mayCallForADrain(f api.Finding) bool {
 	return f.State == api.Open && (f.Kind == api.Loss || f.Kind == api.Corruption || f.Kind == api.Delay)
-}
-
-// drainable returns the fabric as it is now, less some more links. o must have a plan.
-func (m *Manager) drainable(o *orders, drained []topology.LinkID, within time.Duration) (impact.Fabric, error) {
-	suspected, err := term.View(m.Term, func(tx *kv.Tx) (map[topology.LinkID]bool, error) {
-		return m.suspected.Links(tx, o.topology)
-	})
-	found, now := m.analysed(o), m.Timeline.Now()
-	paused := len(o.paused) == len(o.hosts) // then no link is watched, which says nothing of any
-	return impact.Fabric{
-		Topology: o.topology,
-		Unfit: func(l topology.LinkID) bool {
-			_, unwatched := measure(o, &found, l)
-			return suspected[l] || unwatched && !paused || slices.Contains(drained, l)
-		},
-		Traced: func(l topology.LinkID) bool {
-			known := len(found.Crossed) == len(o.topology.Links) && found.Crossed[l] != 0
-			return known && !paused && now.Sub(found.Crossed[l]) < within
-		},
-	}, err
 }
 
 // cablesListed reads DEVICE:PORT,... A cable that the topology lacks is left out, since nothing counts on it.

@@ -13,40 +13,51 @@ import (
 // A device must keep three quarters of its cables to a tier, and at least leastLeft.
 const leastLeft = 2
 
-// Fabric is a topology with the state of its links. A cable is only as good as its worse direction.
-type Fabric struct {
-	*topology.Topology
-	// Unfit reports whether a link is out of service, or an open finding names or lists it.
-	Unfit func(topology.LinkID) bool
-	// Traced reports whether a trace has lately shown a link to carry traffic.
-	Traced func(topology.LinkID) bool
-}
-
 // DrainOf returns what draining a finding's place would leave.
 func (f Fabric) DrainOf(finding *api.Finding) api.Drain {
-	if finding.Device != "" && finding.Link == nil {
-		if d, ok := f.DeviceByStable(finding.PlaceIDs().Device); ok {
-			return f.drain(f.Devices[d].In)
-		}
-		return unknown("the topology does not have the switch")
+	gone, why := Drained(f.Topology, finding)
+	if why != "" {
+		return unknown(why)
 	}
-	links := LinksOf(f.Topology, finding)
-	oneCable := len(links) == 1 || len(links) == 2 && f.Links[links[0]].Reverse == links[1]
-	switch {
-	case len(finding.Links()) == 0:
-		return unknown("the finding names no link")
-	case len(links) < len(finding.Links()):
-		return unknown("the topology lacks a link that the finding names")
-	case !oneCable:
-		return unknown("the finding lists several cables, so ask about one by its port")
-	}
-	return f.Drain(links[0])
+	return f.drain(gone)
 }
 
-// LinksOf returns those of a finding's links that the topology has.
+// Drained returns the links that a drain of a finding's place takes out, or else why that is not known.
+func Drained(t *topology.Topology, finding *api.Finding) (gone []topology.LinkID, why string) {
+	if finding.Device != "" && finding.Link == nil {
+		if d, ok := switchOf(t, finding); ok {
+			return t.Devices[d].In, ""
+		}
+		return nil, "the topology does not have the switch"
+	}
+	links := LinksOf(t, finding)
+	oneCable := len(links) == 1 || len(links) == 2 && t.Links[links[0]].Reverse == links[1]
+	switch {
+	case len(finding.Links()) == 0:
+		return nil, "the finding names no link"
+	case len(links) < len(finding.Links()):
+		return nil, "the topology lacks a link that the finding names"
+	case !oneCable:
+		return nil, "the finding lists several cables, so ask about one by its port"
+	}
+	return []topology.LinkID{links[0], t.Links[links[0]].Reverse}, ""
+}
+
+// switchOf returns the switch that a finding names, if the topology has it.
+func switchOf(t *topology.Topology, finding *api.Finding) (topology.DeviceID, bool) {
+	if finding.Device == "" {
+		return 0, false
+	}
+	return t.DeviceByStable(finding.PlaceIDs().Device)
+}
+
+// LinksOf returns those of a finding's links that the topology has. A switch that lists none stands for all of its own.
 func LinksOf(t *topology.Topology, finding *api.Finding) (links []topology.LinkID) {
 	for _, l := range t.LinksOf(finding) {
 		links = append(links, l)
+	}
+	if d, ok := switchOf(t, finding); ok && len(links) == 0 {
+		return t.Devices[d].In
 	}
 	return links
 }
@@ -60,9 +71,62 @@ func (f Fabric) Drain(link topology.LinkID) api.Drain {
 	return f.drain([]topology.LinkID{link, f.Links[link].Reverse})
 }
 
-// drain judges the devices that the links leave. A switch's cables to hosts stand in for no other.
+// drain gives the gravest reason against a drain. What is known to be wrong comes before what is not known.
 func (f Fabric) drain(gone []topology.LinkID) api.Drain {
-	var left []api.CablesLeft
+	left := f.devicesLeft(gone)
+	if len(left) == 0 {
+		return unknown("the switch has no cables")
+	}
+	worst := left[0]
+	noun := worst.Kind
+	if worst.Healthy != 1 {
+		noun += "s"
+	}
+	count := fmt.Sprintf("a drain would leave %s with %d healthy %s of %d", worst.Device, worst.Healthy, noun, worst.Total)
+	unsafe := func(format string, args ...any) api.Drain {
+		return api.Drain{Safety: api.Unsafe, Summary: fmt.Sprintf(format, args...), Left: left}
+	}
+	pending := func(format string, args ...any) api.Drain {
+		summary := count + ", but " + fmt.Sprintf(format, args...)
+		return api.Drain{Safety: api.SafetyUnknown, Summary: summary, Pending: true, Left: left}
+	}
+	if gravity(worst) == tooFew {
+		return unsafe("%s, which is too few", count)
+	}
+	p := f.worstPair(gone)
+	a, b := f.Devices[p.a].Name, f.Devices[p.b].Name
+	switch {
+	case p.best == Out:
+		return unsafe("a drain would leave no way between %s and %s", a, b)
+	case p.best == Suspected:
+		return unsafe("a drain would leave no healthy way between %s and %s", a, b)
+	case f.Doubt != "":
+		return pending("%s", f.Doubt)
+	case gravity(worst) == unproven:
+		if port := f.reservedPort(worst.Device, gone); port != "" {
+			return pending("its port %s is reserved for another drain", port)
+		}
+		return pending("traces show only %d to be in use", worst.Traced)
+	case p.best < Inferred:
+		return pending("traces show no other way between %s and %s to be in use", a, b)
+	}
+	return api.Drain{Safety: api.Safe, Summary: count, Left: left}
+}
+
+// reservedPort returns a port of a device that another drain may be about to take, or "".
+func (f Fabric) reservedPort(device string, gone []topology.LinkID) string {
+	d, _ := f.Named(device)
+	for _, l := range f.Devices[d].Out {
+		if f.cable(l) == Reserved && !slices.Contains(gone, l) {
+			return f.Links[l].FromPort
+		}
+	}
+	return ""
+}
+
+// devicesLeft judges the devices that the links leave, and returns the worst off first.
+// A switch's cables to hosts stand in for no other.
+func (f Fabric) devicesLeft(gone []topology.LinkID) (left []api.CablesLeft) {
 	for _, l := range gone {
 		from, to := &f.Devices[f.Links[l].From], &f.Devices[f.Links[l].To]
 		if to.Host && !from.Host {
@@ -72,29 +136,11 @@ func (f Fabric) drain(gone []topology.LinkID) api.Drain {
 			left = append(left, cables)
 		}
 	}
-	if len(left) == 0 {
-		return unknown("the switch has no cables")
-	}
 	share := func(c api.CablesLeft) float64 { return float64(c.Healthy) / float64(c.Total) }
 	slices.SortStableFunc(left, func(a, b api.CablesLeft) int {
 		return cmp.Or(gravity(b)-gravity(a), cmp.Compare(share(a), share(b)), cmp.Compare(b.Kind, a.Kind))
 	})
-	worst := left[0]
-	d := api.Drain{Safety: api.Safe, Left: left}
-	noun := worst.Kind
-	if worst.Healthy != 1 {
-		noun += "s"
-	}
-	d.Summary = fmt.Sprintf("a drain would leave %s with %d healthy %s of %d",
-		worst.Device, worst.Healthy, noun, worst.Total)
-	switch gravity(worst) {
-	case tooFew:
-		d.Safety, d.Summary = api.Unsafe, d.Summary+", which is too few"
-	case unproven:
-		d.Safety, d.Pending = api.SafetyUnknown, true
-		d.Summary += fmt.Sprintf(", but traces show only %d to be in use", worst.Traced)
-	}
-	return d
+	return left
 }
 
 const (
@@ -116,16 +162,17 @@ func gravity(c api.CablesLeft) int {
 func (f Fabric) cablesLeft(d *topology.Device, tier int, gone []topology.LinkID) api.CablesLeft {
 	kind := [...]string{"downlink", "link", "uplink"}[1+cmp.Compare(tier, d.Tier)]
 	c := api.CablesLeft{Device: d.Name, Host: d.Host, Kind: kind}
-	for i, out := range d.Out {
-		if f.Devices[f.Links[out].To].Tier != tier {
+	for _, l := range d.Out {
+		link := &f.Links[l]
+		if f.Devices[link.To].Tier != tier {
 			continue
 		}
 		c.Total++
-		if slices.Contains(gone, out) || f.Unfit(out) || f.Unfit(d.In[i]) {
+		if slices.Contains(gone, l) || f.cable(l) <= Unwatched || f.Faulty[link.From] || f.Faulty[link.To] {
 			continue
 		}
 		c.Healthy++
-		if f.Traced(out) && f.Traced(d.In[i]) {
+		if f.cable(l) == Traced {
 			c.Traced++
 		}
 	}

@@ -125,8 +125,7 @@ func TestWhatADrainWouldLeave(t *testing.T) {
 		{api.Finding{Device: "agg-0-0-1"}, []topology.LinkID{up(0)}, nil, "unsafe: a drain would leave tor-0-0-0 with 2"},
 		{api.Finding{Device: "tor-0-0-1"}, nil, nil, "unsafe: a drain would leave host-0-0-1-0 with 0"},
 	} {
-		traced := func(l topology.LinkID) bool { return !slices.Contains(c.untraced, l) }
-		d := Fabric{fabric, oneOf(c.unfit...), traced}.DrainOf(&c.finding)
+		d := allTraced(fabric).with(Untraced, c.untraced...).with(Suspected, c.unfit...).DrainOf(&c.finding)
 		if got := fmt.Sprintf("%s: %s", d.Safety, d.Summary); !strings.HasPrefix(got, c.want) {
 			t.Errorf("got  %s\nwant %s", got, c.want)
 		}

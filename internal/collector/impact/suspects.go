@@ -17,21 +17,39 @@ type Suspects struct {
 	revision uint64
 }
 
-// Links returns those that an open finding names or lists, whatever its severity, and whether or not it is quiet.
-func (s *Suspects) Links(tx *kv.Tx, t *topology.Topology) (map[topology.LinkID]bool, error) {
+// Places are those that open findings name or list, whatever their severity, and whether or not they are quiet.
+type Places struct {
+	Switches map[topology.DeviceID]bool
+	Links    map[topology.LinkID]bool // but for those that a finding lists as its switch's
+	Unplaced string                   // the id of a critical finding that has no place, and so may be anywhere
+}
+
+// Places returns them as they are now.
+func (s *Suspects) Places(tx *kv.Tx, t *topology.Topology) (Places, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.catchUp(tx); err != nil {
-		return nil, err
+		return Places{}, err
 	}
-	links := map[topology.LinkID]bool{}
-	for _, f := range s.places {
+	p := Places{Switches: map[topology.DeviceID]bool{}, Links: map[topology.LinkID]bool{}}
+	for id, f := range s.places {
+		d, named := switchOf(t, f)
+		if named {
+			p.Switches[d] = true
+		}
 		for _, l := range t.LinksOf(f) {
-			links[l] = true
+			if !named || t.Links[l].From != d && t.Links[l].To != d {
+				p.Links[l] = true
+			}
+		}
+		if !hasPlace(f) {
+			p.Unplaced = max(p.Unplaced, id)
 		}
 	}
-	return links, nil
+	return p, nil
 }
+
+func hasPlace(f *api.Finding) bool { return f.Device != "" || len(f.Links()) > 0 }
 
 func (s *Suspects) catchUp(tx *kv.Tx) error {
 	const mostChanges = 1000 // beyond that, the open findings are quicker to read
@@ -53,8 +71,8 @@ func (s *Suspects) catchUp(tx *kv.Tx) error {
 	}
 	for _, f := range changed {
 		delete(s.places, f.ID)
-		if f.State == api.Open && len(f.Links()) > 0 {
-			s.places[f.ID] = &api.Finding{Link: f.Link, Suspects: f.Suspects, IDs: f.IDs}
+		if f.State == api.Open && (hasPlace(&f) || f.Host == "" && f.Graded() == api.Critical) {
+			s.places[f.ID] = &api.Finding{Link: f.Link, Suspects: f.Suspects, Device: f.Device, IDs: f.IDs}
 		}
 	}
 	s.revision = totals.Revision

@@ -78,7 +78,7 @@ func parameter(name string) object {
 		return object{"type": "integer", "minimum": 0}
 	case "ended", "force", "brief":
 		return object{"type": "boolean"}
-	case "wait", "within":
+	case "wait", "within", "reserve":
 		return object{"type": "string", "description": "a duration such as 30s"}
 	case "kind":
 		return object{"type": "string", "enum": api.Kinds()}

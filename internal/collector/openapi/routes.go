@@ -30,7 +30,7 @@ var routes = []route{
 	{"getPath", "GET " + api.PathFlow, creds.Viewer, "The links of one connection, whose ends are HOST:PORT",
 		"proto! from! to!", nil, api.FlowPath{}},
 	{"getImpact", "GET " + api.PathImpact, creds.Viewer, "Whose traffic crosses a place, and what a drain would leave",
-		"finding device port without within", nil, api.Impact{}},
+		"finding device port without within reserve", nil, api.Impact{}},
 	{"getReview", "GET " + api.PathReview, creds.Viewer, "What failed during a span", "since until by", nil, api.Review{}},
 	{"getStatus", "GET " + api.PathStatus, creds.Viewer, "The health of collectors and agents", "", nil, api.Status{}},
 	{"getOverview", "GET " + api.PathOverview, creds.Viewer, "The fleet in brief", "", nil, api.Overview{}},

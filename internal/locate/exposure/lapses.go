@@ -28,6 +28,8 @@ const (
 	// lapseOdds is the log of the odds against chance from which surveys that do not show a cable make a lapse.
 	// A question about 5 minutes then meets one by chance about once in 100.
 	lapseOdds = 15
+	// missedOdds is the same for seam.Use.Missed.
+	missedOdds = 7
 )
 
 // A lull is a time in which no trace crossed a link.
@@ -48,6 +50,7 @@ type usage struct {
 	optional bool        // routes can avoid it: it has siblings, or a survey has taken another way
 	hushed   bool        // at the last survey that could have taken it, a switch at one end may have stopped answering
 	shown    api.Instant // the last trace across it
+	inferred api.Instant // as in seam.Use
 	unsure   float32     // how many surveys since then may have taken it, by their answers
 	against  float32     // the log of the odds against so many having missed its cable, both ways, since the last trace across that
 	oneWay   float32     // the same for the link alone, since it was shown
@@ -108,6 +111,10 @@ func (m *Meter) Passed(r route.Route, at api.Instant) {
 			}
 		}
 		from, to := m.fabric.Joins(c.Link)
+		if p > 0 && p < route.Certain && r.Traced() &&
+			(!m.fabric.Answered(from) || !m.fabric.Answered(to) || m.fabric.BundleP(r.Way, c.Link) >= route.Certain) {
+			s.inferred = max(s.inferred, at)
+		}
 		s.hushed = m.hushes[from].mayHaveStopped() || m.hushes[to].mayHaveStopped()
 	}
 }
@@ -188,6 +195,7 @@ func (m *Meter) Uses(rates []float64, now api.Instant) []seam.Use {
 	for l := range topology.LinkID(len(uses)) {
 		s, link := &m.links[l], &f.Links[l]
 		uses[l] = seam.Use{Shown: math.MaxInt64, Bypassed: f.Weight(l) == 0 || m.LegUnused(l)}
+		uses[l].Missed, uses[l].Inferred = max(s.against, s.oneWay) >= missedOdds, s.inferred
 		if s.optional {
 			uses[l].Shown = cmp.Or(s.shown, m.since)
 		}

@@ -115,6 +115,9 @@ func (f *Fabric) Assumption(l topology.LinkID) string {
 // Mute reports whether a device is a switch that has never answered, although its like have often.
 func (f *Fabric) Mute(d topology.DeviceID) bool { return !f.Devices[d].Host && f.replies.mute(d) }
 
+// Answered reports whether a device has ever answered a trace.
+func (f *Fabric) Answered(d topology.DeviceID) bool { return f.replies.count[d] > 0 }
+
 // Sampled takes note of who answered a survey. Only those show that a switch has had its turn to answer:
 // the traces of harmed trains crowd on the faulty path.
 func (f *Fabric) Sampled(path *api.Path) {

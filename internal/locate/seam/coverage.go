@@ -31,6 +31,11 @@ type Use struct {
 	Bypassed bool
 	// Awaited says that its hosts have only just begun to probe, so its measured rate says nothing yet.
 	Awaited bool
+	// Missed says that surveys have gone round it since its last trace, as they do by chance once in 1,000 looks.
+	// That is too little for a lapse, but the trace no longer shows the present.
+	Missed bool
+	// Inferred is when a survey last took it or a sibling that no reply can tell from it, or 0.
+	Inferred api.Instant
 }
 
 // A Lapse is a time in which routes may have avoided a link.
