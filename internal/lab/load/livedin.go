@@ -84,7 +84,7 @@ func (r *run) play(ctx context.Context, c sim.Campaign, viewer *client.Client) (
 	fmt.Fprintf(r.Progress, "Connecting %d agents.\n", r.Agents)
 	stage := sim.Stage{Links: map[topology.DeviceID]sim.Link{}, Shards: min(1+r.Agents/hostsPerShard, runtime.GOMAXPROCS(0))}
 	if r.Realistic {
-		stage.Shards = min(2*stage.Shards, runtime.GOMAXPROCS(0)) // its faults at spines are dear to draw
+		stage.Shards = min(3*stage.Shards, runtime.GOMAXPROCS(0)) // it has five times the losses
 	}
 	hosts, began := make([]*host, r.Agents), clock.Mono()
 	var acked acks
@@ -114,6 +114,11 @@ func (r *run) play(ctx context.Context, c sim.Campaign, viewer *client.Client) (
 	fmt.Fprintf(r.Progress, "Measuring for %v.\n", r.Duration)
 	for _, start := range late {
 		running.Go(start)
+	}
+	stage.Behind = func(lag time.Duration) {
+		if lag > fairLag {
+			fmt.Fprintf(r.Progress, "The played agents are %.1f s behind the clock.\n", lag.Seconds())
+		}
 	}
 	stage.Watch = func(ctx context.Context) []sim.Version { return watchFrom(ctx, viewer, hosts[0]) }
 	stopProfile, err := startProfile(r.Profile)

@@ -113,10 +113,19 @@ func (s *shard) eachTrain(l topology.LinkID, share float64, until time.Duration,
 	}
 	s.after(slice, func() { s.eachTrain(l, share, until, do) })
 	perSecond, draw := s.traffic.near(s.random, l, s.agents)
-	perSecond *= s.share()
+	tries := s.triesPerPair(l)
+	perSecond *= s.share() / float64(tries)
 	var buf [longestPath]topology.LinkID
-	for at := s.random.wait(share * perSecond); at < slice; at += s.random.wait(share * perSecond) {
-		if flow := s.drawFlow(draw()); slices.Contains(flow.path(buf[:0]), l) {
+	for next := s.random.wait(share * perSecond); next < slice; next += s.random.wait(share * perSecond) {
+		src, dst := draw()
+		for try := range tries {
+			flow, at := s.drawFlow(src, dst), next
+			if !slices.Contains(flow.path(buf[:0]), l) {
+				continue
+			}
+			if try > 0 {
+				at = s.random.within(slice)
+			}
 			s.after(at, func() {
 				t := s.newTrain(flow)
 				if t.send(s.now); t.src.running() && slices.Contains(t.links, l) && s.Now() < until {

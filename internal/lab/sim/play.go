@@ -19,6 +19,7 @@ const (
 	playedTurn, longestTurn = 2 * time.Millisecond, 10 * time.Millisecond
 	// ordersEvery is how often racks take up new rates.
 	ordersEvery = 500 * time.Millisecond
+	tellEvery   = 5 * time.Second
 	// firstShardStream keeps the shards' random numbers apart from those of faults and trouble.
 	firstShardStream = 100
 )
@@ -39,6 +40,8 @@ type Stage struct {
 	Shards int
 	// Watch returns each version of each finding that it sees until ctx ends. Their times, At too, are on clock.Mono.
 	Watch func(ctx context.Context) []Version
+	// Behind, if set, is told every tellEvery by how much the played agents are behind the clock.
+	Behind func(time.Duration)
 }
 
 // Played is the result of a campaign in real time.
@@ -61,6 +64,9 @@ func (c Campaign) Play(ctx context.Context, stage Stage) (*Played, error) {
 	watching, stop := context.WithCancel(ctx)
 	seen := make(chan []Version)
 	go func() { seen <- stage.Watch(watching) }()
+	if stage.Behind != nil {
+		f.every(tellEvery, func() { stage.Behind(hostclock.Mono() - f.now.Sub(0)) })
+	}
 	lag := f.keepToClock(ctx, last+c.For+Deadline+c.Quiet)
 	stop()
 	for _, v := range <-seen {

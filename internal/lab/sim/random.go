@@ -4,12 +4,22 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"golang.org/x/sys/cpu"
 )
 
 // random is the one source of chance in a fleet.
 type random struct{ *rand.Rand }
 
-func newRandom(seed, stream uint64) random { return random{rand.New(rand.NewPCG(seed, stream))} }
+func newRandom(seed, stream uint64) random {
+	source := new(struct { // on cache lines of its own, or shards on several cores would fight over one
+		_   cpu.CacheLinePad
+		pcg rand.PCG
+		_   cpu.CacheLinePad
+	})
+	source.pcg.Seed(seed, stream)
+	return random{rand.New(&source.pcg)}
+}
 
 func (r random) chance(p float64) bool { return r.Float64() < p }
 

@@ -56,6 +56,16 @@ func (f *Fleet) holdBack(a *agent, until time.Duration) {
 	a.atTick(until, a.setRates)
 }
 
+// triesPerPair is how many five-tuples to route for each pair of hosts that is drawn, in search of those that cross a link.
+// Few cross a given spine, and drawing a pair costs far more than routing it again.
+func (w *world) triesPerPair(l topology.LinkID) int {
+	t := w.cfg.Topology
+	if link := &t.Links[l]; w.cfg.ByTier && min(t.Devices[link.From].Tier, t.Devices[link.To].Tier) > 1 {
+		return 16
+	}
+	return 1
+}
+
 // jittered returns what a receiver measures of a train that lost probes, among hosts that hold packets up.
 // About a quarter of such trains look as if they had met a queue.
 func (t *train) jittered(median time.Duration) *api.Queue {
