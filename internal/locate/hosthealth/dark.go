@@ -22,7 +22,7 @@ const (
 // darkness is what the traces of unanswered visits to a host have shown.
 type darkness struct {
 	reached api.Instant   // when its switch last answered one
-	short   []api.Instant // the latest that other switches answered, and its own did not
+	short   []api.Instant // the latest that its switch did not answer
 	// skipped is the most in a row that its switch left unanswered during this absence, only to answer again.
 	skipped int
 }
@@ -64,7 +64,7 @@ func (hs *Hosts) checkDark(now api.Instant) {
 		if h.away == nil || len(h.dark.short) == 0 || slices.ContainsFunc(hs.paged, h.listedBy) {
 			continue
 		}
-		if hs.rackIsDark(h, now) {
+		if hs.wouldHear(h, now) && hs.rackIsDark(h, now) {
 			page := hs.pageFor(h)
 			page.racks, page.Urgent = append(page.racks, hs.rackOf(h)), true
 			hs.touch(page)

@@ -19,8 +19,10 @@ type fleet struct {
 	// listening is since when this leader has been running and hearing agents.
 	// Silence before that may have been its own.
 	listening api.Instant
-	stepped   api.Instant
-	checked   api.Instant
+	// listened is all the time in which heartbeats kept arriving. A stall holds it up, but does not start it again.
+	listened time.Duration
+	stepped  api.Instant
+	checked  api.Instant
 }
 
 const (
@@ -56,8 +58,11 @@ func (hs *Hosts) Heartbeat(name string, hb *api.Heartbeat, now api.Instant) {
 	if h.run != 0 && h.run != hb.Run && !seen {
 		hs.restart(h, hb.Run, now)
 	}
+	if !hs.deaf(now) {
+		hs.listened += min(now.Sub(hs.last), hs.Period())
+	}
 	h.run, h.heard, h.alive, h.drift, h.unseen, hs.last = hb.Run, now, !hb.Goodbye, hb.DriftPPM, hb.Unseen, now
-	h.driftUnder = hb.DriftUnder
+	h.driftUnder, h.listenedThen = hb.DriftUnder, hs.listened
 	hs.noteRoundTrips(h, hb.RoundTrips, now)
 	if hb.Behind > blindAfter {
 		hs.add(h, api.Blind, interval.Of(now.Add(-min(hb.Behind, publish.Memory)), now), "", 0)
@@ -115,15 +120,21 @@ func (hs *Hosts) check(now api.Instant) {
 		return
 	}
 	hs.checked = now
-	if !hs.deaf(now) && now.Sub(hs.listening) > hs.silentAfter()+grace {
-		for _, h := range hs.all {
-			if h.alive && h.away == nil && now.Sub(max(h.heard, h.lastReport)) > hs.silentAfter() {
-				h.away = hs.add(h, api.Silent, interval.Of(cmp.Or(h.heard, hs.listening), now), "", 0)
-			}
+	for _, h := range hs.all {
+		if h.alive && h.away == nil && now.Sub(max(h.heard, h.lastReport)) > hs.silentAfter() && hs.wouldHear(h, now) {
+			h.away = hs.add(h, api.Silent, interval.Of(cmp.Or(h.heard, hs.listening), now), "", 0)
 		}
-		hs.checkDark(now)
 	}
+	hs.checkDark(now)
 	hs.checkDrift(now)
+}
+
+// wouldHear reports whether this leader would have heard a host that runs. Either it has listened without a stall
+// for long enough, or it has heard others between its stalls for so long that no one stall can be the reason.
+func (hs *Hosts) wouldHear(h *host, now api.Instant) bool {
+	unbroken := hs.silentAfter() + grace
+	inAll := max(unbroken+hs.silentAfter(), darkFor)
+	return !hs.deaf(now) && (now.Sub(hs.listening) > unbroken || hs.listened-h.listenedThen >= inAll)
 }
 
 // checkDrift compares clocks with both the leader's and the fleet's median. Either alone may be off.

@@ -50,6 +50,8 @@ type host struct {
 	reach      reach
 	dark       darkness
 
+	listenedThen time.Duration // fleet.listened, when it was last heard
+
 	met, told runStart // the latest restart, as heartbeats showed it and as the agent reported it
 }
 

@@ -25,6 +25,7 @@ type habit struct {
 	ingress int  // answers from the port by which the probe came in, where it had a choice of neighbours
 	other   bool // it has answered from a port that faces another neighbour
 	names   bool // it has named the port by which the probe came in
+	afar    bool // it has answered a sender that is not under it
 	// What a fault on one of its parallel cables showed, if anything.
 	harmFollowed, harmStrayed bool
 }
@@ -136,6 +137,7 @@ func (f *Fabric) Learn(t Trace, path *api.Path) {
 			continue
 		}
 		f.replies.count[d]++
+		f.replies.habits[d].afar = f.replies.habits[d].afar || i > 0
 		if _, named := f.tagged(d, path.Port(i)); named {
 			f.replies.habits[d].names = true
 		}
