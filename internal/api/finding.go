@@ -176,6 +176,9 @@ func (f *Finding) Graded() Severity {
 // CloseAfter is the least time without harm after which a finding closes.
 const CloseAfter = 10 * time.Second
 
+// ResolveAfter is the least quiet after which an alert resolves. A fault that is back sooner does not page for that.
+const ResolveAfter = time.Minute
+
 // ReturnsAfter reports whether this version is news to someone who has dealt with the old one: the fault came back, or turned critical.
 // If reports come late, a fault can come back and end again with no version that is open.
 func (f *Finding) ReturnsAfter(old *Finding) bool {
@@ -192,6 +195,9 @@ func (f *Finding) ReturnsAfter(old *Finding) bool {
 type PagedRate struct {
 	LossRate float64 `json:"rate"`
 	At       Instant `json:"at"`
+	// BeforeLull is the lowest rate that paged before the fault ended and came back. A receiver whose alert
+	// stood throughout has had no page since.
+	BeforeLull float64 `json:"before_lull,omitempty"`
 }
 
 // SizeLoss is the loss of probes with IP lengths from MinBytes to MaxBytes.

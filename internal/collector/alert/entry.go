@@ -15,7 +15,7 @@ const (
 	staleFault = 24 * time.Hour
 	staleHost  = time.Hour
 	// settle is the quiet before an alert resolves. A finding closes sooner, and opens again if its fault flaps.
-	settle = time.Minute
+	settle = api.ResolveAfter
 	// After maxPages an alert stays critical, so that a loss rate that hovers at the line does not page for ever.
 	maxPages = 2
 )

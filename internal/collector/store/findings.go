@@ -76,7 +76,7 @@ func (w *writer) saveFinding(f *api.Finding, format int) error {
 		f.Acknowledged = nil
 	}
 	if format >= Format8 {
-		w.pageForGrowth(old, f)
+		w.pageForGrowth(old, f, format)
 	} else { // as the members that do not know these fields save it
 		f.LossRatePeak, f.DarkRacks = 0, nil
 	}

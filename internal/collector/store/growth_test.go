@@ -12,7 +12,7 @@ import (
 func TestAFindingPagesOnceForEachTenfoldGrowth(t *testing.T) {
 	for name, c := range map[string]struct {
 		rates    []float64 // of versions that are 10 s apart
-		upgraded int       // the first of them in Format8
+		upgraded int       // the first of them in the present format
 		pages    []int
 	}{
 		"less than tenfold": {rates: []float64{2e-4, 1.9e-3, 1.9e-3}},
@@ -26,7 +26,7 @@ func TestAFindingPagesOnceForEachTenfoldGrowth(t *testing.T) {
 		f := newFixture(t)
 		var pages []int
 		for i, rate := range c.rates {
-			change := Change{Format: Format8, Findings: []api.Finding{{
+			change := Change{Format: Format, Findings: []api.Finding{{
 				ID: "a", State: api.Open, Kind: api.Loss, Until: api.Instant(1).Add(time.Duration(i) * 10 * time.Second),
 				LossRate: rate, LossRateLow: 0.8 * rate,
 			}}}

@@ -15,7 +15,7 @@ import (
 
 // Format is the newest version of the tables and commands below. Those back to OldestFormat are read as they are.
 const (
-	Format       = Format8
+	Format       = Format9
 	OldestFormat = 2
 )
 
@@ -27,6 +27,9 @@ const Format7 = 7
 
 // Format8 is the same for version 0.6.0.
 const Format8 = 8
+
+// Format9 is the same for version 0.7.0.
+const Format9 = 9
 
 // The tables, by the first byte of their keys.
 const (
