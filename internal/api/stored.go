@@ -19,6 +19,7 @@ type Gap struct {
 
 // RestoreAdvice tells an operator what a restore has undone, given the moment up to which its backup reaches.
 func RestoreAdvice(reach time.Time) string {
-	return "What was saved after " + reach.UTC().Format("2006-01-02 15:04:05 UTC") + " is lost, and hosts that were revoked since are admitted again: " +
-		"repeat any revoke, rotate-key, pause, silence and topology load from after then"
+	return "What was saved after " + reach.UTC().Format("2006-01-02 15:04:05 UTC") + " is lost: " +
+		"repeat any rotate-key, pause, silence and topology load from after then, " +
+		"and check which hosts are revoked once the agents are back"
 }

@@ -2,31 +2,43 @@ package fleet
 
 import (
 	"bytes"
-	"compress/flate"
+	"cmp"
 	"encoding/json"
-	"io"
+	"errors"
+	"hash/crc32"
 	"strconv"
 	"sync"
+	"time"
 
 	"dropsight/internal/api"
 	"dropsight/internal/collector/identity"
+	"dropsight/internal/collector/store"
+	"dropsight/internal/collector/term"
 )
 
-// A backup lacks the revocations that came after it. Agents outlive the collectors' disks, so some keep a sealed copy,
-// and a leader takes back any that is newer than its own. See journal/revocations-outlive-a-restore.md.
+// A backup lacks the revocations and lifts that came after it. Agents outlive the collectors' disks, so some keep
+// a sealed copy, which a restored group merges with its own. See journal/revocations-are-merged.md.
 const (
-	revisionNote   = "collector/revoked-revision" // in decimal
-	depositPurpose = "revocations"
-	// keepers is how many agents each leader gives each revision to.
+	revisionNote = "collector/revoked-revision" // in decimal
+	changesNote  = "collector/revoked-changes"  // JSON: identity.Record's Changes
+	// keepers is how many agents each leader gives each part of each revision to.
 	keepers = 64
 )
 
 // deposits is what a leader is handing out.
 type deposits struct {
 	mu          sync.Mutex
-	current     *api.Deposit // nil until it is read; without Sealed if there is nothing to hand out
-	credentials int          // the version that sealed it
-	given       map[api.StableID]bool
+	current     *handout                // nil until it is read
+	known       map[api.StableID]uint64 // the revision that each host last showed whole, or was given
+	credentials int                     // the version that sealed current
+}
+
+// handout is one revision of the revocations.
+type handout struct {
+	revision uint64
+	restored bool           // otherwise the group has lost nothing, and takes nothing back
+	parts    []*api.Deposit // none if nothing was ever revoked
+	given    map[api.StableID]bool
 }
 
 func (d *deposits) forget() {
@@ -40,9 +52,29 @@ func revisionIn(notes *noteReader) uint64 {
 	return revision
 }
 
-// nextRevision goes by the wall clock, so that it also passes those which a restore has lost.
-func (m *Manager) nextRevision(notes *noteReader) []byte {
-	return strconv.AppendUint(nil, max(revisionIn(notes)+1, uint64(max(m.Wall().UnixNano(), 0))), 10)
+func revisionText(revision uint64) []byte { return strconv.AppendUint(nil, revision, 10) }
+
+// nextRevision goes by the wall clock, so that those of groups that came from one backup can be compared.
+func (m *Manager) nextRevision(notes *noteReader) uint64 {
+	return max(revisionIn(notes)+1, revisionAt(m.Wall()))
+}
+
+func revisionAt(t time.Time) uint64 { return uint64(max(t.UnixNano(), 0)) }
+
+func recordIn(notes *noteReader) (identity.Record, error) {
+	revoked, err := identity.ParseRevoked(notes.note(revokedNote))
+	record := identity.Record{Revoked: revoked, Changes: map[string]identity.Change{}}
+	if note := notes.note(changesNote); note != nil && err == nil {
+		err = json.Unmarshal(note, &record.Changes)
+	}
+	return record, cmp.Or(notes.err, err)
+}
+
+func recordNotes(record identity.Record, revision uint64) (map[string][]byte, error) {
+	revoked, err := json.Marshal(record.Revoked)
+	changes, changesErr := json.Marshal(record.Changes)
+	notes := map[string][]byte{revokedNote: revoked, changesNote: changes, revisionNote: revisionText(revision)}
+	return notes, errors.Join(err, changesErr)
 }
 
 // exchangeDeposits is for a heartbeat that was admitted.
@@ -50,7 +82,8 @@ func (m *Manager) exchangeDeposits(host api.StableID, held *api.Deposit, reply *
 	if m.Credentials == nil {
 		return nil
 	}
-	if held != nil && held.Sealed != nil {
+	shown := held != nil && held.Sealed != nil
+	if shown {
 		if err := m.takeBack(*held); err != nil {
 			return err
 		}
@@ -58,72 +91,52 @@ func (m *Manager) exchangeDeposits(host api.StableID, held *api.Deposit, reply *
 	d := &m.deposits
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.current == nil || d.current.Sealed != nil && d.credentials != m.Credentials.Version() {
-		current, err := m.sealRevocations()
+	if d.current == nil || d.current.parts != nil && d.credentials != m.Credentials.Version() {
+		d.credentials = m.Credentials.Version()
+		current, err := m.newHandout()
 		if err != nil {
 			return err
 		}
-		d.current, d.given = current, map[api.StableID]bool{}
+		d.current = current
 	}
-	// A newer one that was just shown is past opening. It is replaced, so that it is not sent again.
-	newer := held != nil && held.Revision > d.current.Revision
-	switch {
-	case newer && held.Sealed == nil:
+	if d.known == nil {
+		d.known = map[api.StableID]uint64{}
+	}
+	if shown {
+		d.known[host] = held.Revision
+	}
+	// A lower revision may hold lost decisions too, if an operator was quicker than the agent.
+	switch h := d.current; {
+	case h.restored && held != nil && held.Revision != h.revision && held.Revision != d.known[host]:
 		reply.WantsDeposit = true
-	case newer || d.current.Sealed != nil && !d.given[host] && len(d.given) < keepers:
-		reply.Deposit, d.given[host] = d.current, true
+	case h.parts != nil && (shown || !h.given[host] && len(h.given) < keepers*len(h.parts)):
+		reply.Deposit = h.parts[len(h.given)%len(h.parts)]
+		h.given[host], d.known[host] = true, h.revision
 	}
 	return nil
 }
 
-func (m *Manager) sealRevocations() (*api.Deposit, error) {
+func (m *Manager) newHandout() (*handout, error) {
 	notes := m.newNoteReader()
-	deposit := &api.Deposit{Revision: revisionIn(notes)}
-	revoked := notes.note(revokedNote)
-	if deposit.Revision == 0 || notes.err != nil {
-		return deposit, notes.err
+	h := &handout{revision: revisionIn(notes), restored: notes.note(store.OriginNote) != nil}
+	record, err := recordIn(notes)
+	if err != nil || record.Empty() {
+		return h, err
 	}
-	m.deposits.credentials = m.Credentials.Version()
-	sealer, err := m.Credentials.Sealer(depositPurpose)
-	if err != nil {
-		return nil, err
+	if h.revision == 0 { // an older release made the list, and gave it none
+		h.revision = uint64(crc32.ChecksumIEEE(notes.note(revokedNote))) + 1
 	}
-	var packed bytes.Buffer
-	w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // the level is valid
-	_, _ = w.Write(revoked)                                    // a buffer takes all
-	_ = w.Close()
-	if packed.Len()+sealer.Overhead() > api.MaxDeposit {
-		m.Log.Warn("the revocations are too many for agents to keep, so a restore would undo the latest")
-		return deposit, nil
-	}
-	deposit.Sealed = sealer.Seal(nil, nil, packed.Bytes(), revisionText(*deposit))
-	return deposit, nil
+	origin := cmp.Or(string(notes.note(store.OriginNote)), m.Raft.Group())
+	h.given = map[api.StableID]bool{}
+	h.parts, err = sealCopy(m.Credentials, revokedCopy{record, origin, m.Raft.Group()}, h.revision)
+	return h, err
 }
 
-func revisionText(d api.Deposit) []byte { return strconv.AppendUint(nil, d.Revision, 10) }
-
-func (m *Manager) unseal(d api.Deposit) (identity.Revoked, error) {
-	sealer, err := m.Credentials.Sealer(depositPurpose)
-	if err != nil {
-		return nil, err
-	}
-	packed, err := sealer.Open(nil, nil, d.Sealed, revisionText(d))
-	if err != nil {
-		return nil, err
-	}
-	note, err := io.ReadAll(flate.NewReader(bytes.NewReader(packed)))
-	if err != nil {
-		return nil, err
-	}
-	return identity.ParseRevoked(note)
-}
-
-// takeBack puts a deposit's revocations in force, if they are genuine and newer.
+// takeBack merges the decisions in a deposit that a restore has cost this group.
 func (m *Manager) takeBack(held api.Deposit) error {
-	revoked, err := m.unseal(held)
-	if err != nil {
-		m.Log.Warn("an agent's copy of the revocations is not from these credentials, so check the list", "error", err)
-		return nil
+	lost, err := m.lostIn(held)
+	if err != nil || lost.Empty() {
+		return err
 	}
 	m.amending.Lock()
 	defer m.amending.Unlock()
@@ -132,17 +145,48 @@ func (m *Manager) takeBack(held api.Deposit) error {
 	if err != nil {
 		return err
 	}
-	if held.Revision <= revisionIn(notes) || notes.err != nil {
-		return notes.err
-	}
-	unchanged := &identity.Load{From: o.topology, To: o.topology, At: m.Timeline.Now(), Wall: m.Wall()}
-	note, err := json.Marshal(revoked.After(unchanged, d.History)) // under the names of the backup's topology
+	record, err := recordIn(notes)
 	if err != nil {
 		return err
 	}
-	m.Log.Warn("taking back from an agent the revocations that a restore had undone", "revocations", len(revoked))
+	unchanged := &identity.Load{From: o.topology, To: o.topology, At: m.Timeline.Now(), Wall: m.Wall()}
+	lost.Revoked = lost.Revoked.After(unchanged, d.History) // under the names of the backup's topology
+	merged, revokes := record.Merge(lost, m.Raft.Group())
+	changed, err := recordNotes(merged, max(m.nextRevision(notes), held.Revision+1))
+	same := func(name string) bool { return bytes.Equal(changed[name], notes.note(name)) }
+	if err = cmp.Or(err, notes.err); err != nil || same(revokedNote) && same(changesNote) {
+		return err
+	}
+	if revokes {
+		changed[exposedNote] = changed[revisionNote]
+	}
+	m.Log.Warn("taking back from an agent the revocations and lifts that a restore had undone",
+		"before", len(record.Revoked), "after", len(merged.Revoked))
 	defer nudge(m.replan)
-	return m.saveNotes(map[string][]byte{
-		revokedNote: note, revisionNote: revisionText(held), exposedNote: []byte(digest(note)),
-	})
+	return m.saveNotes(changed)
+}
+
+// lostIn returns the part of a deposit that can be from this group's own past.
+func (m *Manager) lostIn(held api.Deposit) (lost identity.Record, err error) {
+	notes := m.newNoteReader()
+	origin := string(notes.note(store.OriginNote))
+	gaps, err := term.View(m.Term, store.Gaps)
+	if err = cmp.Or(notes.err, err); err != nil || origin == "" || len(gaps) == 0 {
+		return lost, err
+	}
+	// A group that decided something while this one ran has only begun with the same backup.
+	gap, now := gaps[len(gaps)-1], m.Wall()
+	whileRunning := func(revision uint64) bool {
+		return !gap.To.IsZero() && revision > revisionAt(gap.To) && revision <= revisionAt(now)
+	}
+	copied, err := openCopy(m.Credentials, held)
+	switch {
+	case err != nil:
+		m.Log.Warn("an agent's copy of the revocations is not from these credentials, so check the list", "error", err)
+	case copied.Origin == origin && copied.Group != m.Raft.Group():
+		lost = copied.Only(func(_ string, last identity.Change) bool { return !whileRunning(last.Revision) })
+	case copied.Origin == "" && held.Revision > revisionAt(gap.From) && !whileRunning(held.Revision):
+		lost = copied.Record // it names no group and no lift, so it can only add
+	}
+	return lost, nil
 }

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"time"
 
@@ -13,17 +12,13 @@ import (
 	"dropsight/internal/collector/turns"
 )
 
-func (m *Manager) readRevoked(ctx context.Context) (identity.Revoked, error) {
+// Revocations returns those in force.
+func (m *Manager) Revocations(ctx context.Context) ([]api.Revocation, error) {
 	note, err := m.Note(ctx, revokedNote)
 	if err != nil {
 		return nil, err
 	}
-	return identity.ParseRevoked(note)
-}
-
-// Revocations returns those in force.
-func (m *Manager) Revocations(ctx context.Context) ([]api.Revocation, error) {
-	revoked, err := m.readRevoked(ctx)
+	revoked, err := identity.ParseRevoked(note)
 	return revoked.List(), err
 }
 
@@ -67,17 +62,21 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 	if m.orders.Load().topology != o.topology { // the names were checked against that of o
 		return nil, httpapi.Refuse(http.StatusServiceUnavailable, "a topology was loaded meanwhile")
 	}
-	revoked, err := m.readRevoked(ctx)
-	if err != nil {
+	if err := m.Confirm(ctx); err != nil {
 		return nil, err
 	}
 	notes := m.newNoteReader()
+	record, err := recordIn(notes)
+	if err != nil {
+		return nil, err
+	}
 	d, err := m.directoryOf(o, notes)
 	if err != nil {
 		return nil, err
 	}
 	moment := identity.Moment{Now: m.Wall(), Corroborated: m.Timeline.Corroborated(), Directory: d}
-	if err := revoked.Apply(request, moment); err != nil {
+	change := identity.Change{Revision: m.nextRevision(notes), Group: m.Raft.Group()}
+	if err := record.Apply(request, moment, change); err != nil {
 		return nil, httpapi.BadRequest("%v", err)
 	}
 	lifted := map[api.StableID]identity.Claim{}
@@ -87,17 +86,15 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 			lifted[id] = identity.ParseClaim(notes.ofHost(d, claimNote, id))
 		}
 	}
-	revision := m.nextRevision(notes)
 	if notes.err != nil {
 		return nil, notes.err
 	}
-	note, err := json.Marshal(revoked)
+	changed, err := recordNotes(record, change.Revision)
 	if err != nil {
 		return nil, err
 	}
-	changed := map[string][]byte{revokedNote: note, revisionNote: revision}
 	if !request.Lift {
-		changed[exposedNote] = []byte(digest(note))
+		changed[exposedNote] = changed[revisionNote]
 	}
 	for host, saved := range lifted {
 		changed[hostNote(claimNote, host)], _ = api.Marshal(saved.ReleasedAt(m.Timeline.Now())) // it always encodes
@@ -109,5 +106,5 @@ func (m *Manager) revoke(ctx context.Context, o *orders, request api.RevokeReque
 		m.registry.claims.Release(host, saved, m.Timeline.Now())
 		nudge(m.registry.claimed)
 	}
-	return revoked, nil
+	return record.Revoked, nil
 }

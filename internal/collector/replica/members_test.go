@@ -99,7 +99,7 @@ func TestRestoreMakesANewGroup(t *testing.T) {
 	g.stop(g.nodes...)
 	restored, stale := g.nodes[1], g.nodes[2]
 	restore := func(data []byte, format int) error {
-		return Restore(restored.dir, bytes.NewReader(data), Formats{format, format}, func(*kv.Tx) error { return nil })
+		return Restore(restored.dir, bytes.NewReader(data), Formats{format, format}, func(*kv.Tx, string) error { return nil })
 	}
 	if err := restore(backup.Bytes(), 1); err == nil || !strings.Contains(err.Error(), "empty directory") {
 		t.Fatalf("restoring over data: %v", err)

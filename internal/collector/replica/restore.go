@@ -21,8 +21,9 @@ type origin struct {
 
 // Restore fills an empty data directory from a backup: a copy of the state file, as kv.Tx.WriteTo writes it.
 // The data then belongs to a new group, which no node of an earlier one can join, even if that began with the same backup.
-// Its members are the peers with which the node next starts. prepare may change the data first.
-func Restore(dir string, backup io.Reader, formats Formats, prepare func(*kv.Tx) error) error {
+// Its members are the peers with which the node next starts. prepare may change the data first,
+// and is told the name of the group that the backup is from.
+func Restore(dir string, backup io.Reader, formats Formats, prepare func(tx *kv.Tx, from string) error) error {
 	d, err := lockDisk(dir)
 	if err != nil {
 		return err
@@ -37,13 +38,15 @@ func Restore(dir string, backup io.Reader, formats Formats, prepare func(*kv.Tx)
 	if err != nil {
 		return fmt.Errorf("not a sound backup: %w", err)
 	}
+	from := m.Group
+	prepareData := func(tx *kv.Tx) error { return prepare(tx, from) }
 	m.Restored = origin{Backup: nameOf(m.Group, m.Applied), Draw: rand.Text()}
 	m.Group, m.Members = m.Restored.Draw, members{}
 	db, err := kv.Open(path)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(db.Update(m.write), db.Update(prepare), db.Close(), d.giveToOwner(path)); err != nil {
+	if err := errors.Join(db.Update(m.write), db.Update(prepareData), db.Close(), d.giveToOwner(path)); err != nil {
 		return err
 	}
 	return kv.Rename(path, d.path(stateFile))

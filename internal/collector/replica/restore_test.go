@@ -23,7 +23,7 @@ func (g *group) backUp() (restore func(emptied []*testNode, into ...*testNode)) 
 			g.wipe(n)
 		}
 		for _, n := range into {
-			g.must(Restore(n.dir, bytes.NewReader(backup.Bytes()), Formats{1, 1}, func(*kv.Tx) error { return nil }))
+			g.must(Restore(n.dir, bytes.NewReader(backup.Bytes()), Formats{1, 1}, func(*kv.Tx, string) error { return nil }))
 		}
 	}
 }

@@ -52,6 +52,9 @@ func refuseOlder(format int, answers map[string]standing) error {
 // It may rise during a term, and never falls.
 func (l *Leadership) Format() int { return l.s.applied.get().Format }
 
+// Group returns the name of the group, which a restore changes.
+func (l *Leadership) Group() string { return l.s.applied.get().Group }
+
 // upgrade raises the format as far as every member, voter or not, says that it reads. A silent one holds it back.
 func (l *Leadership) upgrade() {
 	for l.Format() < l.s.cfg.Formats.Newest {

@@ -15,6 +15,8 @@ const (
 	SkewNote = "collector/skew" // a number: how far the group's wall clock is ahead of the timeline
 	// OwnSkewsNote is JSON: the same for nodes' own wall clocks, by address, once one has differed from SkewNote.
 	OwnSkewsNote = "collector/skews"
+	// OriginNote names the group that the data was first restored from. Only restored data has it.
+	OriginNote = "collector/origin"
 )
 
 // Gaps returns the spans that restores lost, oldest first. The last has no To until the restored group has a leader.
@@ -44,7 +46,7 @@ func OwnSkews(tx *kv.Tx) (map[string]time.Duration, error) {
 
 // MarkRestored opens a gap where a backup ends, and returns that moment. It reads no clock, so it does the same on every node.
 // It makes the next Revision higher than any that the lost group gave out, so those who follow changes miss none.
-func MarkRestored(tx *kv.Tx) (time.Time, error) {
+func MarkRestored(tx *kv.Tx, group string) (time.Time, error) {
 	t, err := ReadTotals(tx)
 	gaps, gapsErr := Gaps(tx)
 	if len(gaps) == 0 || !gaps[len(gaps)-1].To.IsZero() {
@@ -52,6 +54,9 @@ func MarkRestored(tx *kv.Tx) (time.Time, error) {
 	}
 	note, noteErr := json.Marshal(gaps)
 	(&writer{Tx: tx}).saveNote(GapsNote, note)
+	if Note(tx, OriginNote) == nil {
+		(&writer{Tx: tx}).saveNote(OriginNote, []byte(group))
+	}
 	t.Restored = true
 	return gaps[len(gaps)-1].From, errors.Join(err, gapsErr, noteErr, t.write(tx))
 }
