@@ -18,7 +18,7 @@ func TestReportsAreSavedCompactlyAndListedAsTheyCame(t *testing.T) {
 	c := startCluster(t, 3, twoHosts)
 	_, l := c.leader()
 	c.eventually("format 8 is in force", func() bool {
-		return min(c.nodes[0].running.node.Format(), c.nodes[1].running.node.Format(), c.nodes[2].running.node.Format()) == store.Format8
+		return min(c.nodes[0].running.node.Format(), c.nodes[1].running.node.Format(), c.nodes[2].running.node.Format()) >= store.Format8
 	})
 	sent, wall := reportsOf(1, 20), time.Unix(1_800_000_000, 123_456_789).UTC()
 	for i := range sent {
