@@ -33,13 +33,18 @@ type disk struct {
 	sync     func(*os.File) error // tests replace it
 	patience time.Duration        // how long delivery waits for a call
 	hung     atomic.Bool          // a call that was given up on has yet to return
+	// reserveHung is the same for a write to the reserve, which is worth a try while a sync hangs.
+	reserveHung atomic.Bool
 }
 
 var errHung = errors.New("the disk does not answer")
 
 // bounded gives up on a call that hangs, and makes no other until that returns. The log is then behind the times.
-func (d *disk) bounded(call func() error) error {
-	if d.hung.Load() {
+func (d *disk) bounded(call func() error) error { return d.boundedBy(&d.hung, call, d.markStale) }
+
+// boundedBy keeps hung set from when it gives up on a call until that has returned, and afterwards has run.
+func (d *disk) boundedBy(hung *atomic.Bool, call, afterwards func() error) error {
+	if hung.Load() {
 		return errHung
 	}
 	done := make(chan error, 1)
@@ -51,10 +56,10 @@ func (d *disk) bounded(call func() error) error {
 		case <-time.After(wait):
 		}
 	}
-	d.hung.Store(true)
+	hung.Store(true)
 	go func() {
-		_ = errors.Join(<-done, d.markStale()) // the disk is already known to fail
-		d.hung.Store(false)
+		_ = errors.Join(<-done, afterwards()) // the disk is already known to fail
+		hung.Store(false)
 	}()
 	return errHung
 }

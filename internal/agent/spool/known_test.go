@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"dropsight/internal/api"
 	"dropsight/internal/known"
 	"dropsight/internal/must"
@@ -31,22 +33,17 @@ func TestARollbackDoublesNothingThoughEarlierRunsFillTheSpool(t *testing.T) {
 }
 
 func TestAReportOutlivesACrashOnAHungDisk(t *testing.T) {
-	dir, hang := t.TempDir(), make(chan error)
-	s := must.Get(Open(dir))
-	s.disk.sync, s.disk.patience = func(*os.File) error { hang <- nil; return <-hang }, time.Millisecond
-	s.Add(report(1, 1))
-	must.Do(<-hang) // that one is written, though its sync hangs
-	s.Add(report(2, 1))
-	close(hang)
-	for s.disk.hung.Load() {
-		time.Sleep(time.Millisecond)
-	}
-	crash(s)
-	s = must.Get(Open(dir))
-	defer s.Close()
+	left := leftAfterAHang(t, func(reserve string) (thaw func()) { // to open a pipe blocks, as on a frozen file system
+		must.Do(os.Remove(reserve))
+		must.Do(unix.Mkfifo(reserve, 0o600))
+		return func() {
+			must.Do(must.Get(os.Open(reserve)).Close())
+			must.Do(os.Remove(reserve))
+		}
+	})
 	var failure error
-	if s.Len() != 2 {
-		failure = fmt.Errorf("%d of 2 reports are left", s.Len())
+	if left != 2 {
+		failure = fmt.Errorf("%d of 2 reports are left", left)
 	}
 	known.Expect(t, "agent-disk", "^1 of 2", failure)
 }

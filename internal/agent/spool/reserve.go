@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"slices"
 
@@ -75,18 +76,29 @@ func (s *Spool) emptyReserve() {
 	}
 }
 
+// writeReserve does without the sync while the disk hangs. The kernel's cache then still outlives the process.
 func (d *disk) writeReserve(data []byte, at int) error {
-	return d.bounded(func() error {
-		f, err := os.OpenFile(d.path(reserveFile), os.O_WRONLY, 0)
-		if err != nil {
-			return err
+	onReserve := func(do func(*os.File) error) func() error {
+		return func() error {
+			f, err := os.OpenFile(d.path(reserveFile), os.O_WRONLY, 0)
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			return do(f)
 		}
-		defer f.Close()
-		if _, err := f.WriteAt(data, int64(at)); err != nil {
-			return err
-		}
-		return d.sync(f)
+	}
+	write := onReserve(func(f *os.File) error {
+		_, err := f.WriteAt(data, int64(at))
+		return err
 	})
+	if err := d.boundedBy(&d.reserveHung, write, func() error { return nil }); err != nil {
+		return err
+	}
+	if err := d.bounded(onReserve(d.sync)); !errors.Is(err, errHung) {
+		return err
+	}
+	return nil
 }
 
 // takeReserve does without one where the disk gives no blocks in advance.
