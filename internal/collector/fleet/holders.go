@@ -73,8 +73,11 @@ func (n *Node) heldBy(d *identity.Directory, caller *identity.Caller) ([]api.Sta
 // suspects reports whether a caller must prove its address to speak for a host that has had no agent.
 // A revoked machine can change its secret and its source, so all must who have peers to prove it to.
 func (n *Node) suspects(d *identity.Directory, caller *identity.Caller, host topology.DeviceID) (bool, error) {
-	if !caller.Shared() || d.Flat || !d.RevokesAnyHost() {
+	if !caller.Shared() || !d.RevokesAnyHost() {
 		return false, nil
+	}
+	if revoked := d.CallsFromRevokedHost(caller, host); revoked || d.Flat {
+		return revoked, nil
 	}
 	saved, err := n.savedHolders(d)
 	if caller.Secret != 0 && slices.ContainsFunc(saved.hosts[agentKey{caller.Secret, caller.Source}], d.Revokes) {

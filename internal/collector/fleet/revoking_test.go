@@ -3,6 +3,7 @@ package fleet
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -45,4 +46,23 @@ func TestAnAgentWhoseCertificateHasExpiredCanStillBeStopped(t *testing.T) {
 	expect("a", http.StatusForbidden)
 	expect("b", http.StatusUnauthorized)
 	expect("c", http.StatusForbidden)
+}
+
+func TestARevokedHostTakesNoNameFromItsOwnAddress(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, twoHosts)
+	must(t, m.awaitOrders())
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(`{"revocations":[{"host":"a"}]}`))
+	must(t, m.ServeRevoke(httptest.NewRecorder(), request))
+	claimB := func(source netip.Addr, secret uint64) int {
+		body, err := api.Marshal(api.Heartbeat{Name: "b", Run: secret})
+		must(t, err)
+		return m.Answer(t.Context(), &Beat{Body: body, At: m.Timeline.Now(), Source: source, Holder: creds.Holder{Secret: secret}}).Status
+	}
+	o := m.orders.Load()
+	a, _ := o.named("a")
+	revoked, honest := claimB(o.topology.Devices[a].Addrs[0], 1), claimB(netip.MustParseAddr("203.0.113.1"), 2)
+	if revoked != http.StatusConflict || honest != 0 {
+		t.Errorf("the revoked machine gets %d, and the host itself %d", revoked, honest)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/topology"
 )
 
 // An agent that has lost its host to another, as when a server moves, may still hold reports from its time there.
@@ -32,6 +33,12 @@ func (d *Directory) RevokesAnyHost() bool { return len(d.revokedHosts) > 0 }
 func (d *Directory) Revokes(host api.StableID) bool {
 	_, revoked := d.revokedHosts[host]
 	return revoked
+}
+
+// CallsFromRevokedHost reports whether a caller that claims a host has the address of another, which is revoked.
+func (d *Directory) CallsFromRevokedHost(c *Caller, claimed topology.DeviceID) bool {
+	from, known := hostAt(d.Topology, c.Source)
+	return known && from != claimed && d.Revokes(d.Topology.StableDevice(from))
 }
 
 // ShutsOut reports whether a host, or the file that it last used, is revoked, and it has shown no later credentials.
