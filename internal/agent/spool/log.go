@@ -31,6 +31,7 @@ func (s *Spool) settle(err error) bool {
 			entries[i].written = true
 		}
 	}
+	s.abandoned = 0
 	s.emptyReserve()
 	if s.failure.Swap(nil) != nil {
 		slog.Info("the spool can be written again")
@@ -39,10 +40,15 @@ func (s *Spool) settle(err error) bool {
 }
 
 // fail gives up the log as it stands. The next process will send whatever is in it,
-// so those reports must keep their ids and their content.
+// so those reports must keep their ids and their content. Sealing them lets later ones into the reserve,
+// but is for good, so a disk that fails again and again may do it only so often.
 func (s *Spool) fail(err error) {
-	if s.disk.log != nil {
+	switch {
+	case s.disk.log == nil:
+	case sizeOf(s.sealed) <= maxHeld:
 		s.sealAll()
+	default:
+		s.abandoned = len(s.held)
 	}
 	s.disk.abandon()
 	s.retryAt = clock.Mono() + RetryEvery
@@ -51,7 +57,12 @@ func (s *Spool) fail(err error) {
 	}
 }
 
-func (s *Spool) sealAll() { s.sealed, s.held, s.earlier = append(s.sealed, s.held...), nil, 0 }
+func (s *Spool) sealAll() {
+	s.sealed, s.held, s.earlier, s.abandoned = append(s.sealed, s.held...), nil, 0, 0
+}
+
+// fixed returns how many of the held reports, from the first, must not be merged now.
+func (s *Spool) fixed() int { return max(s.earlier, s.abandoned) }
 
 // left returns the bytes of the reports that are sealed, or that earlier runs left.
 func (s *Spool) left() int { return sizeOf(s.sealed) + sizeOf(s.held[:s.earlier]) }
@@ -62,8 +73,8 @@ func (s *Spool) room() int { return min(max(maxLeft-s.left(), leastRoom), maxHel
 // merge shrinks this run's held reports.
 // While the log holds the originals, it takes effect only once the log has changed too.
 func (s *Spool) merge() {
-	own := merger{&s.ids}.shrink(s.held[s.earlier:], s.room()/2)
-	merged := slices.Concat(s.held[:s.earlier], own)
+	own := merger{&s.ids}.shrink(s.held[s.fixed():], s.room()/2)
+	merged := slices.Concat(s.held[:s.fixed()], own)
 	s.merged = sizeOf(own)
 	if s.disk.log != nil {
 		if err := s.rewrite(merged); err != nil {

@@ -1,10 +1,14 @@
 package spool
 
 import (
+	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
+	"time"
 
+	"dropsight/internal/api"
 	"dropsight/internal/must"
 )
 
@@ -61,5 +65,43 @@ func TestTheReserveTakesMoreAfterARestartOnAFullDisk(t *testing.T) {
 		}
 		s.Add(report(1, 1))
 		crash(s)
+	}
+}
+
+// Were the spool to grow without a bound, its backlog would come to be past the limits of one upload.
+func TestADiskThatKeepsFailingLeavesTheSpoolSmallAndDoublesNothing(t *testing.T) {
+	t.Parallel()
+	dir, c := t.TempDir(), collectors{map[api.ReportID]bool{}, map[int]int{}}
+	s, marks := must.Get(Open(dir)), 0
+	add := func(count int, sync func(*os.File) error) {
+		for s.disk.sync = sync; count > 0; count-- {
+			marks++
+			r := dense(time.Duration(marks) * time.Second)
+			r.Hits[0].Flips = []api.Flip{{Offset: marks, Count: 1}}
+			s.Add(r)
+		}
+	}
+	for range 12 {
+		s.retryAt = 0
+		add(100, func(*os.File) error { return nil })
+		add(1, full)
+	}
+	if size := sizeOf(s.sealed) + sizeOf(s.held); size > 2*maxLeft {
+		t.Errorf("the spool has %d bytes", size)
+	}
+	durable, logged := marks-1, reportsOf(s.held)
+	s.retryAt = math.MaxInt64
+	add(200, full)
+	if !reflect.DeepEqual(reportsOf(s.held[:min(len(logged), len(s.held))]), logged) {
+		t.Error("reports that the next process may send have been merged")
+	}
+	crash(s)
+	for s = must.Get(Open(dir)); c.take(s); {
+	}
+	crash(s)
+	for mark := 1; mark <= marks; mark++ {
+		if n := c.marks[mark]; n > 1 || n == 0 && mark <= durable {
+			t.Fatalf("report %d was saved %d times", mark, n)
+		}
 	}
 }

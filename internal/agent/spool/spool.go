@@ -42,6 +42,7 @@ type Spool struct {
 	sealed, held []entry
 	aside        []entry // refused, but left in the log because the disk took no file for them
 	earlier      int     // how many of held, from the first, earlier runs left
+	abandoned    int     // how many of held, from the first, are in a log that has failed
 	reserved     int     // bytes in use in the reserve
 	damage       string
 	merged       int           // bytes that the last merge left
@@ -103,7 +104,7 @@ func (s *Spool) Add(reports ...api.Report) {
 	}
 }
 
-func (s *Spool) overflows() bool { return sizeOf(s.held[s.earlier:]) > max(s.room(), s.merged*3/2) }
+func (s *Spool) overflows() bool { return sizeOf(s.held[s.fixed():]) > max(s.room(), s.merged*3/2) }
 
 // Next returns the oldest reports, sealed, and few enough for one request. They stay until Acknowledged.
 func (s *Spool) Next() []api.Report {
