@@ -57,6 +57,16 @@ func stamping(flags, room int) []option {
 // Sent follows each Send that the host has accepted.
 func (d *Departures) Sent(now time.Duration) { d.read(d.sockets.last, now) }
 
+// Refused follows a Send that a full qdisc has turned away. Its sender knows of that, so it is not Missing as well.
+func (d *Departures) Refused(now time.Duration) {
+	// Stamps come in order, so that send's is the last. Any before it are of sends that had waited for ARP.
+	before := slices.Clone(d.pending)
+	d.read(d.sockets.last, now)
+	if last := len(d.pending) - 1; last >= 0 && !slices.Contains(before, d.pending[last]) {
+		d.pending = d.pending[:last]
+	}
+}
+
 // Missing returns the address of each send that has failed to leave within patience, since the last call. Call it every tick.
 func (d *Departures) Missing(patience, now time.Duration) []netip.Addr {
 	var fds []int

@@ -71,6 +71,12 @@ func (d *departures) sent() {
 	}
 }
 
+func (d *departures) refused() {
+	if d.stamps != nil {
+		d.stamps.Refused(clock.Mono())
+	}
+}
+
 // watch is called every tick.
 func (d *departures) watch(now time.Duration) {
 	if d.stamps != nil {
