@@ -148,7 +148,7 @@ func (e *Engine) vouch(w *sender.Window, whole bool) wire.Answer {
 		e.trouble(trouble)
 	}
 	const lookBack = 15 * time.Second // as far as Earlier goes
-	if answer.Earlier > 0 && e.doubtsWholeTrains(w.Sent.Add(-lookBack), w.Sent) {
+	if answer.Earlier > 0 && e.doubtsWholeTrains(w.Tuple.Dst, w.Sent.Add(-lookBack), w.Sent) {
 		answer.Earlier = 0 // each must be asked about
 	}
 	if !whole || answer.Vouch != wire.Left {
@@ -158,7 +158,7 @@ func (e *Engine) vouch(w *sender.Window, whole bool) wire.Answer {
 	case e.mayHaveMoved(w.Tuple, w.Sent, w.Sent):
 		e.doubtWhole(w.Tuple.Src, int(answer.Count), w.Sent, w.Sent, whileUnread)
 		answer.Vouch = wire.Dropped
-	case e.unkeyedDuring(w.Sent, w.Sent):
+	case e.unkeyedDuring(w.Tuple.Dst, w.Sent, w.Sent):
 		e.doubtWhole(w.Tuple.Src, int(answer.Count), w.Sent, w.Sent, whileUnkeyed)
 		answer.Vouch = wire.Dropped
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"dropsight/internal/agent/ledger"
+	"dropsight/internal/agent/unvouched"
 	"dropsight/internal/api"
 )
 
@@ -87,20 +88,29 @@ func (e *Engine) doubtWhole(own netip.Addr, probes int, from, until api.Instant,
 	e.doubtSent(probes, from, until, why)
 }
 
-// doubtsWholeTrains reports whether the host may have discarded whole sends in a time.
-func (e *Engine) doubtsWholeTrains(from, until api.Instant) bool {
+// doubtsWholeTrains reports whether the host may have discarded whole sends to a peer in a time.
+func (e *Engine) doubtsWholeTrains(peer netip.Addr, from, until api.Instant) bool {
 	_, unread := e.host.routes.unread.During(from, until)
-	return unread || e.unkeyedDuring(from, until)
+	return unread || e.unkeyedDuring(peer, from, until)
 }
 
-// unkeyedDuring reports whether IPsec discarded packets in a time. It does not count whose they were.
-func (e *Engine) unkeyedDuring(from, until api.Instant) bool {
-	_, unkeyed := e.host.unkeyed.During(from, until)
+func (e *Engine) watchIPsec(c Check) {
+	if c.Unkeyed && len(c.UnkeyedTo) == 0 {
+		e.host.unkeyed.Add(unvouched.Span{From: c.From, Until: c.Until})
+	}
+	for _, peer := range c.UnkeyedTo {
+		e.host.unkeyed.Add(unvouched.Span{From: c.From, Until: c.Until, Peer: peer})
+	}
+}
+
+// unkeyedDuring reports whether IPsec may have discarded packets to a peer in a time. The zero address stands for any.
+func (e *Engine) unkeyedDuring(peer netip.Addr, from, until api.Instant) bool {
+	_, unkeyed := e.host.unkeyed.To(peer).During(from, until)
 	return unkeyed
 }
 
 // passedIPsec reports whether a visit's trace left the host while IPsec went on discarding packets.
 // The trace has the visit's five-tuple, and so the same policy. The discarded packets were therefore others'.
 func (e *Engine) passedIPsec(v *unansweredVisit) bool {
-	return v.Path != nil && v.trace.Answered() && e.unkeyedDuring(v.Path.At.Add(CheckEvery/2), e.now)
+	return v.Path != nil && v.trace.Answered() && e.unkeyedDuring(v.Tuple.Dst, v.Path.At.Add(CheckEvery/2), e.now)
 }

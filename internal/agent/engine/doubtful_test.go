@@ -74,6 +74,28 @@ func TestIPsecThatDiscardsOthersPacketsHidesNoBlackHole(t *testing.T) {
 	}
 }
 
+// Node 0 loses the trains of a quarter of its five-tuples, and IPsec may be discarding what goes to node 1.
+func TestIPsecLeavesOnlyItsPeersTrainsInDoubt(t *testing.T) {
+	t.Parallel()
+	n := newNet(1, 4)
+	nd := n.nodes[0]
+	nd.counters = func(c *Check) { c.Unkeyed, c.UnkeyedTo = true, []netip.Addr{n.nodes[1].addr} }
+	lost := make([]uint64, len(n.nodes))
+	n.cut(func(from, to int, out *wire.Outgoing) bool {
+		drop := from == 0 && isProbe(out) && out.Tuple.SrcPort%4 == 0
+		if drop {
+			lost[to]++
+		}
+		return drop
+	})
+	n.run(2 * time.Second)
+	n.drain()
+	inDoubt, other := n.nodes[1].Counters(), n.nodes[2].Counters()
+	if inDoubt.Lost > 0 || other.Lost != lost[2] || lost[1] == 0 || lost[2] == 0 {
+		t.Errorf("of %v lost probes, node 1 counts %+v and node 2 %+v", lost, inDoubt, other)
+	}
+}
+
 func TestABlackHoleForOnePeerIsReportedAmidUnreadRoutes(t *testing.T) {
 	t.Parallel()
 	p := start(func(_ *play, c *Check) { c.Unread = true }, toPeer(0))

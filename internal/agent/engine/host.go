@@ -167,6 +167,8 @@ type Check struct {
 	Doubts                                           []unvouched.Gateway
 	// Missing are the addresses in its orders that the host does not have.
 	Missing []netip.Addr
+	// UnkeyedTo are the peers whose packets IPsec may have discarded, if Unkeyed. None stands for all.
+	UnkeyedTo []netip.Addr
 	// Rerouted says that some peers have just lost their route.
 	Rerouted bool
 }
@@ -182,9 +184,7 @@ func (e *Engine) Checked(c Check) {
 	e.watchRoutes(c)
 	e.watchGateways(c)
 	e.watchOwnEntries(c)
-	if c.Unkeyed {
-		h.unkeyed.Add(unvouched.Span{From: c.From, Until: c.Until})
-	}
+	e.watchIPsec(c)
 	h.sent.count(e.sender.Sent, e.now)
 	h.due.count(e.ledger.Due, e.now)
 	if mtus := e.ledger.MTUs; len(mtus) > 0 {
@@ -254,7 +254,7 @@ func (e *Engine) Unseen() string {
 		return h.unseen
 	case e.now < h.routes.unsureUntil:
 		return "a next hop that may be wrong (" + h.routes.unsure + ")"
-	case e.unkeyedDuring(e.now.Add(-doubtFor), e.now):
+	case e.unkeyedDuring(netip.Addr{}, e.now.Add(-doubtFor), e.now):
 		return "an IPsec policy that has no security association"
 	case h.discards.unsure(e.now):
 		return "the device, whose rx_dropped rises too unevenly to rule it out"

@@ -66,7 +66,7 @@ func (e *Engine) watchOutages(settled api.Instant) {
 			e.doubtWhole(u.Tuple.Src, u.Sent, u.At, ended, whileUnread)
 			continue
 		}
-		unkeyed := e.unkeyedDuring(u.At, ended)
+		unkeyed := e.unkeyedDuring(u.Tuple.Dst, u.At, ended)
 		u.OnlyProbes = e.ledger.OnlyProbes(u.Tuple.Dst, ended)
 		news := e.now.Sub(o.racks[u.Route.Rack]) > 2*mostLastWait
 		o.racks[u.Route.Rack], o.news = e.now, o.news || news
@@ -146,7 +146,7 @@ func (e *Engine) flushUnheard() {
 
 func (e *Engine) noteUnheard(u api.Unheard) {
 	const leastOverdue = 500 * time.Millisecond
-	if !e.listeningAt(u.Dst, u.At.Add(-leastOverdue)) || e.unkeyedDuring(u.At.Add(-2*CheckEvery), u.At) {
+	if !e.listeningAt(u.Dst, u.At.Add(-leastOverdue)) || e.unkeyedDuring(u.Src, u.At.Add(-2*CheckEvery), u.At) {
 		// The host's own trouble may have held the ack up. This may also be the only word of a visit that came after it.
 		e.ledger.Void(u.Dst, u.At)
 		return

@@ -18,6 +18,7 @@ type Departures struct {
 	sockets *Sockets
 	pending []departure // entered a device, and not yet left; oldest first
 	stamped bool        // some send has left
+	entries uint64      // how many have entered a device
 
 	msgs [16]struct {
 		hdr unix.Msghdr
@@ -54,16 +55,19 @@ func stamping(flags, room int) []option {
 	return []option{{unix.SOL_SOCKET, unix.SO_RCVBUF, room}, {unix.SOL_SOCKET, unix.SO_TIMESTAMPING, flags}}
 }
 
-// Sent follows each Send that the host has accepted.
-func (d *Departures) Sent(now time.Duration) { d.read(d.sockets.last, now) }
+// Sent follows each Send that the host has accepted, and reports whether it has got as far as a device.
+// One that has not is waiting for ARP, has a socket without stamps, or was discarded by IPsec.
+func (d *Departures) Sent(now time.Duration) (entered bool) {
+	before := d.entries
+	d.read(d.sockets.last, now)
+	return d.entries > before
+}
 
 // Refused follows a Send that a full qdisc has turned away. Its sender knows of that, so it is not Missing as well.
 func (d *Departures) Refused(now time.Duration) {
 	// Stamps come in order, so that send's is the last. Any before it are of sends that had waited for ARP.
-	before := slices.Clone(d.pending)
-	d.read(d.sockets.last, now)
-	if last := len(d.pending) - 1; last >= 0 && !slices.Contains(before, d.pending[last]) {
-		d.pending = d.pending[:last]
+	if d.Sent(now) && len(d.pending) > 0 && d.pending[len(d.pending)-1].at == now {
+		d.pending = d.pending[:len(d.pending)-1]
 	}
 }
 
@@ -118,7 +122,7 @@ func (d *Departures) stamp(send departure, left bool) {
 	case left && i >= 0:
 		d.pending, d.stamped = slices.Delete(d.pending, i, i+1), true
 	case !left && i < 0:
-		d.pending = append(d.pending, send)
+		d.pending, d.entries = append(d.pending, send), d.entries+1
 	}
 }
 

@@ -2,7 +2,9 @@ package prober
 
 import (
 	"log/slog"
+	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"dropsight/internal/agent/engine"
@@ -20,9 +22,9 @@ type stamper interface {
 }
 
 // departures tells whether the host dropped probes on their way out. It has sends stamped only where that is in question:
-// while something on the way can drop silently, and for a minute after a qdisc has dropped anybody's packet
-// or has seemed to hold a probe. Behind a qdisc that splits trains, stamps need a send for each probe, which takes
-// several times the CPU. So there it also waits until a probe has been lost.
+// while something on the way can drop silently, and for a minute after a qdisc or IPsec has dropped anybody's
+// packet, or a qdisc has seemed to hold a probe. Behind a qdisc that splits trains, stamps need a send for each probe,
+// which takes several times the CPU. So there it also waits until a probe has been lost.
 type departures struct {
 	sockets stamper // nil if they cannot
 	egress  hostnet.Egress
@@ -32,8 +34,12 @@ type departures struct {
 	needed    time.Duration       // until when, for a qdisc's drops
 	waiting   time.Duration       // likewise, for sends that are held beside a silent neighbour
 	suspected time.Duration       // likewise, for probes that have gone missing
+	unkeyed   time.Duration       // likewise, for what IPsec has discarded
 	single    bool                // they have, beside the drops of a qdisc that splits trains
 	missing   []netip.Addr        // whose sends did not leave, since the last check
+
+	since   time.Duration                // stamps have been on without a break
+	stopped map[netip.Addr]time.Duration // by peer, the latest send that did not get as far as a device
 }
 
 // follow starts afresh if the way out has changed, since stamps may no longer come.
@@ -46,7 +52,7 @@ func (d *departures) follow(e hostnet.Egress) {
 }
 
 func (d *departures) wanted(now time.Duration) bool {
-	inQuestion := d.egress.Silent != "" || d.egress.Whole && now < d.needed || now < d.waiting || d.single
+	inQuestion := d.egress.Silent != "" || d.egress.Whole && now < d.needed || now < max(d.waiting, d.unkeyed) || d.single
 	return d.sockets != nil && !d.egress.Diverted && inQuestion
 }
 
@@ -59,15 +65,19 @@ func (d *departures) stamp(on bool) {
 			d.sockets = nil
 		}
 		d.opened = clock.Mono()
+		d.since, d.stopped = d.opened, map[netip.Addr]time.Duration{}
 	case !on && d.stamps != nil:
 		d.stamps.Close()
 		d.stamps = nil
 	}
 }
 
-func (d *departures) sent() {
-	if d.stamps != nil {
-		d.stamps.Sent(clock.Mono())
+func (d *departures) sent(peer netip.Addr) {
+	if d.stamps == nil {
+		return
+	}
+	if now := clock.Mono(); !d.stamps.Sent(now) {
+		d.stopped[peer] = now
 	}
 }
 
@@ -100,6 +110,7 @@ func (d *departures) suspect(now time.Duration) { d.suspected = now + linger }
 // amend puts what stamps show in the place of a check's guesses. In its time, qdiscs dropped so many packets.
 // Only stamps tell a probe in a qdisc from one that waits for a dead neighbour.
 func (d *departures) amend(c *engine.Check, queued uint64, now time.Duration) {
+	d.narrowUnkeyed(c, now)
 	if queued > 0 || len(c.Held) > 0 {
 		d.needed = now + linger
 	}
@@ -120,6 +131,20 @@ func (d *departures) amend(c *engine.Check, queued uint64, now time.Duration) {
 	}
 	d.single = single
 	d.stamp(d.wanted(now))
+}
+
+// narrowUnkeyed limits IPsec's discards, which the kernel counts for all programs together,
+// to the peers of the sends that did not get as far as a device.
+func (d *departures) narrowUnkeyed(c *engine.Check, now time.Duration) {
+	const mostPeers = 16 // the engine keeps a span for each
+	maps.DeleteFunc(d.stopped, func(_ netip.Addr, at time.Duration) bool { return instant(at) < c.From })
+	if !c.Unkeyed {
+		return
+	}
+	d.unkeyed = now + linger
+	if d.stamps != nil && instant(d.since) <= c.From && len(d.stopped) <= mostPeers {
+		c.Unkeyed, c.UnkeyedTo = len(d.stopped) > 0, slices.SortedFunc(maps.Keys(d.stopped), netip.Addr.Compare)
+	}
 }
 
 // unseen names what can drop probes on the way out without its showing.

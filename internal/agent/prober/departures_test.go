@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,5 +94,25 @@ func TestAProbeThatAFullQdiscRefusesIsNotHeld(t *testing.T) {
 				t.Errorf("%+v", c)
 			}
 		})
+	}
+}
+
+func TestIPsecsDiscardsConcernOnlyThePeersOfSendsThatReachedNoDevice(t *testing.T) {
+	n := besideAMate(t, true, "ip neigh add 198.18.0.3 lladdr 2:0:0:0:0:3 dev eth0")
+	if exec.Command("sh", "-ec", "ip xfrm policy add dst 198.18.0.3 dir out tmpl proto esp mode transport").Run() != nil {
+		t.Skip("the kernel has no IPsec")
+	}
+	read := func(peers ...netip.Addr) string {
+		c := engine.Check{From: instant(clock.Mono()), Unkeyed: true}
+		for _, peer := range peers {
+			must.Do(n.Send(probeTo(peer)))
+		}
+		n.departures.amend(&c, 0, clock.Mono())
+		time.Sleep(time.Millisecond) // so that the next reading begins after these sends
+		return fmt.Sprint(c.Unkeyed, c.UnkeyedTo)
+	}
+	got := []string{read(four.Prev()), read(four.Prev()), read(four.Prev(), four.Next()), read(four.Prev())}
+	if want := []string{"true []", "false []", "true [198.18.0.3]", "false []"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
