@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"dropsight/internal/agent/ledger"
@@ -26,6 +27,11 @@ func (e *Engine) watchOwnEntries(c Check) {
 			a.unresolved = c.Until.Sub(heard) > resolving
 		}
 	}
+}
+
+// OldMACKept reports whether a router may still be sending to an Ethernet address that the host no longer has.
+func (e *Engine) OldMACKept() bool {
+	return slices.ContainsFunc(e.local, func(a *address) bool { return a.oldMACKept })
 }
 
 // watchNewMAC claims no arrivals while neighbours may be sending to the host's old Ethernet address. Hosts soon ask

@@ -37,8 +37,9 @@ type Layout struct {
 	// Missing are the addresses that no interface has, or not yet for use. They are not in Bound.
 	Missing []netip.Addr
 	MTU     int // the least on the way; zero if none is known
-	// Egress is set by a Monitor.
+	// Egress and MACs are set by a Monitor. MACs lists the Ethernet addresses of the Devices, but for guests'.
 	Egress Egress
+	MACs   string
 
 	// mtus are the least under each address that is bound.
 	mtus map[netip.Addr]int

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -259,12 +260,20 @@ func (m *Monitor) noteMACs(links []netlink.Link) {
 	for _, link := range links {
 		a := link.Attrs()
 		if slices.ContainsFunc(m.layout.Devices, func(d Device) bool { return d.Index == a.Index }) {
-			macs[a.Index] = string(a.HardwareAddr)
+			macs[a.Index] = a.HardwareAddr.String()
 			was, known := m.macs[a.Index]
 			m.newMAC = m.newMAC || known && was != macs[a.Index]
 		}
 	}
 	m.macs = macs
+	var own []string
+	for _, d := range m.layout.Devices {
+		if !d.guest && macs[d.Index] != "" {
+			own = append(own, macs[d.Index])
+		}
+	}
+	slices.Sort(own)
+	m.layout.MACs = strings.Join(slices.Compact(own), " ")
 }
 
 func (m *Monitor) readCounters(thorough bool, holding Holding, r *Reading) error {

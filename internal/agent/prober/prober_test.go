@@ -88,6 +88,24 @@ func TestAMissingAddressStopsOnlyItsOwnProbes(t *testing.T) {
 	}
 }
 
+// Nothing that the fake host hears has come through a router.
+func TestAnEthernetAddressThatChangedBetweenProbersIsNew(t *testing.T) {
+	for before, isNew := range map[string]bool{"": false, "02:00:00:00:00:01": false, "02:00:00:00:00:02": true} {
+		h, p := openFake(t)
+		h.layout.Load().MACs = "02:00:00:00:00:01"
+		p.Succeed(before)
+		must.Do(p.Run(func(time.Duration) bool {
+			if _, learnt := p.LearntMACs(); learnt == isNew {
+				t.Errorf("after %q, routers are taken to know it: %v", before, learnt)
+			}
+			return p.checker.ended == 0
+		}))
+		if p.OldMACKept() != isNew {
+			t.Errorf("after %q, the engine doubts arrivals: %v", before, p.OldMACKept())
+		}
+	}
+}
+
 func TestAStandstillEndsTheCleanSpan(t *testing.T) {
 	_, p := openFake(t)
 	must.Do(p.tick())

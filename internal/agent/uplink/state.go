@@ -25,6 +25,7 @@ type snapshot struct {
 	Anchor  anchor
 	Run     uint64
 	Deposit *api.Deposit
+	MACs    string
 	// When it was taken.
 	Boot string
 	Mono time.Duration
@@ -34,7 +35,7 @@ type snapshot struct {
 // outdates reports whether s is worth saving over old.
 func (s snapshot) outdates(old snapshot) bool {
 	now := s.Anchor.at(s.Mono)
-	return s.Orders != old.Orders || s.Deposit != old.Deposit ||
+	return s.Orders != old.Orders || s.Deposit != old.Deposit || s.MACs != old.MACs ||
 		now.Sub(old.Anchor.at(s.Mono)).Abs() > savedMonoError ||
 		now.Sub(old.afterReboot(s.Mono, s.Wall).Instant).Abs() > savedWallError
 }
@@ -57,7 +58,24 @@ func (u *Uplink) restore() {
 		u.anchor.Store(new(s.anchorAt(u.boot, clock.Mono(), clock.Wall())))
 		u.orders.Store(s.Orders)
 		u.deposit.Store(s.Deposit)
+		u.macs.Store(&s.MACs)
 		u.former = s.Run
+	}
+}
+
+// MACs returns what SetMACs was last given, in this run or an earlier one.
+func (u *Uplink) MACs() string {
+	if macs := u.macs.Load(); macs != nil {
+		return *macs
+	}
+	return ""
+}
+
+// SetMACs saves the Ethernet addresses by which routers know the host. It is valid once Orders is not nil.
+func (u *Uplink) SetMACs(macs string) {
+	if macs != u.MACs() {
+		u.macs.Store(new(macs))
+		u.stateChanged.raise()
 	}
 }
 

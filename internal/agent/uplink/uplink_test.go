@@ -164,6 +164,16 @@ func TestWarningsGoOutOnce(t *testing.T) {
 	}
 }
 
+func TestEthernetAddressesOutliveARestart(t *testing.T) {
+	c, dir := newCollector(t), t.TempDir()
+	u, stop := c.start(dir)
+	u.SetMACs("02:00:00:00:00:01")
+	stop()
+	if next, _ := c.start(dir); next.MACs() != "02:00:00:00:00:01" {
+		t.Errorf("it has %q", next.MACs())
+	}
+}
+
 func TestRestartWhileCutOff(t *testing.T) {
 	c, dir := newCollector(t), t.TempDir()
 	u, stop := c.start(dir)
