@@ -206,3 +206,28 @@ func TestBlindnessExcusesOnlyWhatWasSentBeforeItEnded(t *testing.T) {
 		}
 	}
 }
+
+// A sender vouches for a loss on the terms that it may retract for 3 s, and does so late in that time.
+// Meanwhile it has answered about another window, for which it needed no terms.
+func TestAnAnswerWithoutTermsDoesNotShortenAnEarlierHold(t *testing.T) {
+	l := New(ports, 0)
+	h := wire.Header{Incarnation: id.Incarnation, Size: 64, Count: 8, Window: 100, Sent: uint32(begin)}
+	l.Probes(&wire.Arrival{Tuple: ports.Slot(id.Src, id.Dst, h.Window).Tuple, Header: h, First: 1, N: 7, TTL: 60}, begin)
+	for now := begin; now < begin.Add(5*time.Second); now = now.Add(step) {
+		l.Step(now)
+		header := h.About(wire.KindAnswer)
+		switch header.Sent = uint32(now); now.Sub(begin) {
+		case 2 * step:
+			header.SetHold(3 * time.Second)
+			l.Answer(id, &header, &wire.Answer{Vouch: wire.Left, Count: h.Count, Sent: h.Sent}, now)
+		case time.Second:
+			header.Window++
+			l.Answer(id, &header, &wire.Answer{Vouch: wire.Unsure, Count: h.Count}, now)
+		case 2800 * time.Millisecond:
+			l.Answer(id, new(h.Retraction()), &wire.Answer{Vouch: wire.Dropped}, now)
+		}
+	}
+	if c := l.Counters; c.Lost != 0 || c.HostSide != 1 {
+		t.Errorf("%+v", c)
+	}
+}

@@ -13,7 +13,13 @@ func (l *Ledger) takeTerms(s *stream, h *wire.Header, at api.Instant) (retracted
 		return false
 	}
 	if !h.Retracts() {
-		s.hold, s.answered = min(h.Hold(), giveUp), at
+		// An answer that vouches for nothing ahead of the counters has no terms, and leaves those of earlier ones.
+		if hold := min(h.Hold(), giveUp); hold >= s.hold || at >= s.heldUntil {
+			s.hold, s.heldUntil = hold, at.Add(hold)
+		} else {
+			s.heldUntil = max(s.heldUntil, at.Add(hold))
+		}
+		s.answered = at
 		return false
 	}
 	s.leftFrom = s.leftEnd

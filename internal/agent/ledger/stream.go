@@ -43,8 +43,9 @@ type stream struct {
 	lost              api.Instant   // the latest loss that its sender vouched for
 	postponed         api.Instant   // since when a question has been put off, or zero
 	lossy             uint32        // the newest window whose question was
-	hold              time.Duration // as in its sender's latest answer
-	answered          api.Instant   // when that came
+	hold              time.Duration // for how long after a window its sender may retract
+	heldUntil         api.Instant   // a word that was given on those terms may be retracted until then
+	answered          api.Instant   // when the latest answer came
 	nextCall          api.Instant   // when it may next be asked for a sign of life
 
 	ttl uint8 // a copy of the sender's usual TTL
