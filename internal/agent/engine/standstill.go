@@ -51,6 +51,9 @@ func (e *Engine) weighStandstills(from, until api.Instant) {
 	s.sampled, s.outweighed = now, mostlyRan && !answered && 4*(now.arrived-then.arrived) < now.due-then.due
 }
 
+// StillFor returns how long the host may have stood still in all.
+func (e *Engine) StillFor() time.Duration { return e.host.still.total }
+
 // StoodStill says that the kernel may not have run either, so that nothing counted what was sent to the host.
 // One that lasts is a pause, and is reported as such. Brief ones are once they keep the host blind while probes or acks go missing.
 func (e *Engine) StoodStill(from, until api.Instant) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"dropsight/internal/agent/evidence"
 	"dropsight/internal/api"
@@ -33,8 +34,10 @@ type Direction struct {
 	// LostSizes are the IP lengths of the shortest and the longest probe that was lost.
 	LostSizes [2]int `json:"lost_sizes,omitzero"`
 
-	byTuple  map[api.Tuple]*Harm
-	complete []uint32 // as in the receiver's last update
+	byTuple   map[api.Tuple]*Harm
+	complete  []uint32      // as in the receiver's last update
+	still     time.Duration // likewise
+	unvouched uint64        // the part of Counters.Unknown that is due to that
 }
 
 // Path is the routers on a five-tuple's way.
@@ -75,7 +78,7 @@ type Trouble struct {
 // add takes an update from the host that receives in and sends out.
 func (r *Result) add(u update, in, out *Direction) {
 	out.Counters.Sent, u.Counters.Sent = u.Counters.Sent, in.Counters.Sent
-	in.Counters, in.complete = u.Counters, u.Complete
+	in.Counters, in.complete, in.still = u.Counters, u.Complete, u.Still
 	for _, h := range u.Hits {
 		switch h.Kind {
 		case api.Loss:
@@ -94,6 +97,26 @@ func (r *Result) add(u update, in, out *Direction) {
 	for _, ev := range u.Host {
 		if !r.had(in.To, ev.Cause) {
 			r.Host = append(r.Host, Trouble{in.To, ev.Cause, ev.Detail})
+		}
+	}
+}
+
+// allowForStandstills runs after the last updates. A receiver that may have stood still cannot vouch for that time,
+// and counts what it then missed as a host's drops. Unless a host knows of drops, the fabric may as well have lost it.
+func (r *Result) allowForStandstills() {
+	if slices.ContainsFunc(r.Host, func(t Trouble) bool { return t.Cause != api.Paused }) {
+		return
+	}
+	for _, d := range []*Direction{&r.Out, &r.In} {
+		c := &d.Counters
+		if d.still == 0 || c.HostSide == 0 || d.clean() {
+			continue
+		}
+		d.unvouched, c.Unknown, c.HostSide = c.HostSide, c.Unknown+c.HostSide, 0
+		if !r.had(d.To, api.Paused) {
+			detail := fmt.Sprintf("it was held up for %v, and cannot tell where %d probes went missing",
+				d.still.Round(time.Millisecond), d.unvouched)
+			r.Host = append(r.Host, Trouble{d.To, api.Paused, detail})
 		}
 	}
 }

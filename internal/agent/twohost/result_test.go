@@ -1,7 +1,9 @@
 package twohost
 
 import (
+	"net/netip"
 	"testing"
+	"time"
 
 	"dropsight/internal/api"
 )
@@ -17,6 +19,32 @@ func TestProbesThatAHostRefusedHideNoLoss(t *testing.T) {
 		r := Result{Out: Direction{Counters: counters}, In: Direction{Counters: api.Counters{Sent: 1, Received: 1}}}
 		if r.Clean() != want {
 			t.Errorf("%+v: clean is %v", counters, !want)
+		}
+	}
+}
+
+func TestWhatAHostMissedWhileItStoodStillIsNotItsDrop(t *testing.T) {
+	const still = 50 * time.Millisecond
+	missed := api.Counters{Received: 990, HostSide: 10}
+	for name, c := range map[string]struct {
+		update
+		hostSide uint64
+		paused   bool
+	}{
+		"it stood still": {update{Counters: missed, Still: still}, 0, true},
+		"it did not":     {update{Counters: missed}, 10, false},
+		"nothing missed": {update{Counters: api.Counters{Received: 1000}, Still: still}, 0, false},
+		"it also had drops": {
+			update{Counters: missed, Still: still, Host: []api.HostEvent{{Cause: api.Overload}}}, 10, false,
+		},
+	} {
+		r := Result{Out: Direction{To: netip.MustParseAddr(listenerAddr), Counters: api.Counters{Sent: 1000}}}
+		r.add(c.update, &r.Out, &r.In)
+		r.allowForStandstills()
+		got := r.Out.Counters
+		if got.HostSide != c.hostSide || got.HostSide+got.Unknown != c.Counters.HostSide ||
+			r.had(r.Out.To, api.Paused) != c.paused {
+			t.Errorf("%s: got %+v and %+v", name, got, r.Host)
 		}
 	}
 }

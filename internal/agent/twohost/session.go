@@ -157,6 +157,7 @@ func Call(ctx context.Context, host string, port uint16, settings Settings, prog
 		defer mu.Unlock()
 		result.add(u, &result.Out, &result.In)
 	})
+	result.allowForStandstills()
 	if err == nil {
 		err = s.out.Encode(result.In.cleanWindows(d.ports))
 	}
