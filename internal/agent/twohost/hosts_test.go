@@ -170,7 +170,8 @@ func TestTheLastLossesOfARunCount(t *testing.T) {
 	t.Parallel()
 	caller, router := twoHosts(t)
 	router.sh(dropFrom, "swp0")
-	if c := call(t, caller, listenerAddr, Settings{Rate: 5000, MTU: 1500, Count: 5000}).Out.Counters; c.Lost < 10 || c.Unknown > 0 {
+	out := call(t, caller, listenerAddr, Settings{Rate: 5000, MTU: 1500, Count: 5000}).Out
+	if c := out.Counters; c.Lost < 10 || c.Unknown > out.unvouched {
 		t.Errorf("of about 50 lost probes: %+v", c)
 	}
 }

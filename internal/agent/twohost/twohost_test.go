@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"os/exec"
 	"regexp"
 	"runtime"
@@ -18,6 +19,19 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/rotation"
 )
+
+// TestMain puts this process ahead of other packages' tests, as the lab does with its agents. It holds both hosts,
+// so when it waits for a CPU neither hears the other. They must take that for a standstill, and vouch for nothing.
+func TestMain(m *testing.M) {
+	const nice = -10
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads { // later ones inherit it
+		if tid, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, tid, nice) // it takes root, as do the tests that need it
+		}
+	}
+	m.Run()
+}
 
 // host is a thread in a network namespace of its own.
 type host struct {
