@@ -39,4 +39,4 @@ Rows used to keep their numbers, oldest first. They now move, so the dialog that
 ## An open failure
 
 Commit 34a72525 added a step on FRR routers, in which the shipped hook refuses to drain a link beside a dead cable. It timed out in one of two runs: after a failover, a `verify` and a sibling's drain, the confirmed finding had become a list of three links.
-That was not traced, and b17e376a took the step out. It must come back with the cure.
+That was not traced, and b17e376a took the step out. It is back: see the-hook-on-real-routers.md.

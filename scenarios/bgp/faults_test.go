@@ -76,12 +76,17 @@ func (f *fabric) route(d, format string, args ...any) (remove func()) {
 func (f *fabric) drain(a, b string) (undrain func()) {
 	configure := func(prefix string) {
 		for _, end := range [][2]string{{a, b}, {b, a}} {
-			f.run(end[0], "vtysh -N %s -c configure -c 'router bgp' -c 'address-family ipv4 unicast' -c '%sneighbor %s route-map DRAIN out'",
-				end[0], prefix, f.port(end[0], end[1]))
+			f.run(end[0], "%s", drainAt(end[0], f.port(end[0], end[1]), prefix))
 		}
 	}
 	configure("")
 	return func() { configure("no ") }
+}
+
+// drainAt is the command for one end of a drain. The prefix "no " undoes it.
+func drainAt(d, port, prefix string) string {
+	const vtysh = "vtysh -N %s -c configure -c 'router bgp' -c 'address-family ipv4 unicast' -c '%sneighbor %s route-map DRAIN out'"
+	return fmt.Sprintf(vtysh, d, prefix, port)
 }
 
 // pull takes a cable out. Routing notices only after a while, as with BFD.
