@@ -52,7 +52,7 @@ On FRR routers, with four racks of two hosts and four uplinks:
 
 ## Cost
 
-| One core of an EPYC | 3,990 hosts | 39,900 hosts |
+| One core of a Xeon | 3,990 hosts | 39,900 hosts |
 |---|---|---|
 | A rack's uplink, with the states of all links | 0.3 ms | 3.7 ms |
 | The pairs alone, for a cable to a top switch | 0.2 ms | 5.8 ms |
