@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ import (
 const (
 	// The links' loss is measured for each lossPeriod. That is done one period later, when its findings are in.
 	lossPeriod = 30 * time.Second
+	// The rates of open findings are noted once in each ratePeriod.
+	ratePeriod = 5 * time.Second
 	// Of a period's reports, up to so many pages are read, at even distances.
 	sampledPages, sampledPage = 50, 50
 	// No further page is read once the sample takes sampleMemory.
@@ -32,19 +35,30 @@ const (
 type diary struct {
 	outlines review.Outlines
 
-	mu   sync.Mutex
-	loss linkloss.Stretch // that is not saved yet
+	mu sync.Mutex
+	// What is not saved yet.
+	loss  linkloss.Stretch
+	rates review.Rates
 }
 
-// unsaved returns the loss that is not saved yet. With take, the caller is to save it.
-func (d *diary) unsaved(take bool) linkloss.Stretch {
+// unsaved returns what is not saved yet. With take, the caller is to save it.
+func (d *diary) unsaved(take bool) (linkloss.Stretch, review.Rates) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	loss := d.loss
+	loss, rates := d.loss, maps.Clone(d.rates)
 	if take {
-		d.loss = linkloss.Stretch{}
+		d.loss, d.rates = linkloss.Stretch{}, nil
 	}
-	return loss
+	return loss, rates
+}
+
+func (d *diary) addRate(f *review.Outline) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.rates == nil {
+		d.rates = review.Rates{}
+	}
+	d.rates.Add(f, ratePeriod)
 }
 
 func (d *diary) add(loss linkloss.Stretch) {
@@ -67,8 +81,8 @@ func (m *Manager) KeepDiary(keep time.Duration, labels api.Labels) {
 	const periodsPerEntry = int(review.SampleEvery / lossPeriod)
 	var meter *linkloss.Meter
 	var from, until mark
-	for period := 0; clock.Sleep(m.Ctx, lossPeriod); period++ {
-		if until.topology != nil && from.topology == until.topology {
+	for period := 0; m.followRates(); period++ {
+		if until.topology != nil && from.topology == until.topology && m.sightedSince(from.now) {
 			if meter == nil || meter.Topology != until.topology {
 				meter = linkloss.NewMeter(until.topology)
 			}
@@ -84,8 +98,39 @@ func (m *Manager) KeepDiary(keep time.Duration, labels api.Labels) {
 	}
 }
 
+// followRates notes the rates of open findings for a lossPeriod. It reports false if the term has ended.
+func (m *Manager) followRates() bool {
+	for range lossPeriod / ratePeriod {
+		if !clock.Sleep(m.Ctx, ratePeriod) {
+			return false
+		}
+		m.noteRates()
+	}
+	return true
+}
+
+// noteRates leaves out what it cannot read. The mean of the rest then stands for that time too.
+func (m *Manager) noteRates() {
+	_ = m.Raft.View(func(tx *kv.Tx) error {
+		for f, err := range m.diary.outlines.Of(store.EachFault(tx, store.FindingQuery{State: api.Open})) {
+			if err != nil {
+				return err
+			}
+			m.diary.addRate(f)
+		}
+		return nil
+	})
+}
+
+// sightedSince reports whether all faults since some time have their findings. Otherwise one would pass for faint loss.
+func (m *Manager) sightedSince(from api.Instant) bool {
+	found := m.analysis.Latest()
+	return found.LastBlind(m.Timeline.Now()).Until < from
+}
+
 // A mark is the end of a period.
 type mark struct {
+	now      api.Instant
 	wall     time.Time
 	mono     time.Duration
 	seq      uint64             // of the last report
@@ -95,7 +140,7 @@ type mark struct {
 
 func (m *Manager) mark() mark {
 	totals, err := term.View(m.Term, store.ReadTotals)
-	at, o := mark{wall: m.Wall(), mono: clock.Mono(), seq: totals.Seq}, m.orders.Load()
+	at, o := mark{now: m.Timeline.Now(), wall: m.Wall(), mono: clock.Mono(), seq: totals.Seq}, m.orders.Load()
 	if err == nil && o != nil && o.plan != nil && !o.unmapped() && len(o.paused) < len(o.hosts) {
 		if at.rates = m.analysed(o).Rates; len(at.rates) == len(o.topology.Links) {
 			at.topology = o.topology
@@ -174,12 +219,11 @@ func (m *Manager) enterSample(keep time.Duration) {
 	if o := m.orders.Load(); o != nil && o.plan != nil {
 		trips = m.registry.roundTrips(o).Unsaved(o.topology, true)
 	}
-	loss := m.diary.unsaved(true)
+	loss, rates := m.diary.unsaved(true)
+	if len(rates)+len(trips)+len(loss.Counts) == 0 {
+		return
+	}
 	m.UpdateNotes(func(tx *kv.Tx) (map[string][]byte, error) {
-		open, _, err := store.Findings(tx, store.FindingQuery{State: api.Open})
-		if err != nil || len(open)+len(trips)+len(loss.Counts) == 0 {
-			return nil, err
-		}
-		return review.Enter(notesOf(tx), review.Sample{At: m.Wall(), RoundTrips: trips, Open: open, Loss: loss}, keep)
+		return review.Enter(notesOf(tx), review.Sample{At: m.Wall(), RoundTrips: trips, Rates: rates, Loss: loss}, keep)
 	})
 }

@@ -118,3 +118,29 @@ func TestASampleHasNoReportsInPlaceOfThoseThatAreGone(t *testing.T) {
 		t.Errorf("of %d reports that are kept, the samples have %d and %d", kept, len(before), len(all))
 	}
 }
+
+func TestAnOpenFindingIsReviewedByItsMeanRate(t *testing.T) {
+	t.Parallel()
+	m := startManager(t, threeHosts)
+	o, err := m.currentOrders(t.Context())
+	must(t, err)
+	f := api.Finding{ID: "f", Kind: api.Loss, State: api.Open, Link: new(o.topology.API(0))}
+	f.Started, f.LastSeen, f.Until = m.Wall(), m.Wall(), m.Timeline.Now()
+	reviewAfter := func(rate, want float64) {
+		t.Helper()
+		f.LossRate = rate
+		must(t, m.Change(store.Change{Findings: []api.Finding{f}}))
+		m.noteRates()
+		reply, answer := httptest.NewRecorder(), api.Review{}
+		must(t, m.ServeReview(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, api.PathReview, nil)))
+		must(t, json.Unmarshal(reply.Body.Bytes(), &answer))
+		overMidnight := f.Started.Day() != answer.Until.Day() // each day has its own mean
+		if len(answer.Worst) != 1 || math.Abs(answer.Worst[0].LossRate/want-1) > 1e-6 && !overMidnight {
+			t.Errorf("want the rate %g: %+v", want, answer.Worst)
+		}
+	}
+	reviewAfter(0.03, 0.03)
+	reviewAfter(0.002, 0.016)
+	m.enterSample(time.Hour)
+	reviewAfter(0.001, 0.011)
+}

@@ -16,6 +16,7 @@ import (
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/store/kv"
 	"dropsight/internal/collector/term"
+	"dropsight/internal/collector/watch"
 	"dropsight/internal/topology"
 	"dropsight/internal/topology/table"
 )
@@ -35,6 +36,7 @@ func notesOf(tx *kv.Tx) review.Notes { return func(name string) []byte { return 
 func (m *Manager) ServeReview(w http.ResponseWriter, r *http.Request) error {
 	p, now := httpapi.NewParams(r), m.Wall()
 	q := review.Question{Since: p.Time("since"), Until: p.Time("until"), By: table.ColumnName(p.Text("by"))}
+	q.Now = now
 	if err := p.Err(); err != nil {
 		return err
 	}
@@ -55,9 +57,12 @@ func (m *Manager) ServeReview(w http.ResponseWriter, r *http.Request) error {
 	if q.Topology = o.topology; now.Sub(q.Until) < review.SampleEvery {
 		q.Unsaved = m.registry.roundTrips(o).Unsaved(o.topology, false)
 	}
-	q.UnsavedLoss = m.diary.unsaved(false)
-	answer, err := term.Read(r.Context(), m.Term, func(tx *kv.Tx) (*api.Review, error) {
+	q.UnsavedLoss, q.UnsavedRates = m.diary.unsaved(false)
+	answer, err := term.Read(r.Context(), m.Term, func(tx *kv.Tx) (_ *api.Review, err error) {
 		if err := chooseColumn(tx, &q); err != nil {
+			return nil, err
+		}
+		if q.Lost, err = watch.Lost(tx, m.Timeline.Now(), m.Wall()); err != nil {
 			return nil, err
 		}
 		span := store.FindingQuery{Since: q.Since.Truncate(time.Minute), Until: q.Until}

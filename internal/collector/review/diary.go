@@ -24,7 +24,7 @@ type Notes = func(name string) []byte
 // day is one UTC day of the diary.
 type day struct {
 	RoundTrips map[api.StableID]latency.Histogram `json:"round_trips"` // by the rack's switch
-	Rates      map[string]mean                    `json:"rates"`       // by finding
+	Rates      Rates                              `json:"rates"`
 }
 
 type mean struct {
@@ -35,11 +35,24 @@ type mean struct {
 
 func (m *mean) add(value, weight float64) { m.Sum, m.Weight = m.Sum+value*weight, m.Weight+weight }
 
+func (m *mean) join(more mean) { m.Sum, m.Weight = m.Sum+more.Sum, m.Weight+more.Weight }
+
 func (m mean) value() float64 {
 	if m.Weight == 0 {
 		return 0
 	}
 	return m.Sum / m.Weight
+}
+
+// Rates has the mean rate of each finding while it was open. A weight of 1 stands for SampleEvery.
+type Rates map[string]mean
+
+// Add notes that an open finding has had its present rate for so long.
+func (r Rates) Add(f *Outline, lasted time.Duration) {
+	if rate := r[f.id]; f.harmsPackets && f.lossRate > 0 {
+		rate.add(f.lossRate, lasted.Seconds()/SampleEvery.Seconds())
+		r[f.id] = rate
+	}
 }
 
 func dayOf(t time.Time) int64 { return t.Unix() / int64(dayLength.Seconds()) }
@@ -62,7 +75,7 @@ func read[T any](saved Notes, name string) (value T, err error) {
 type Sample struct {
 	At         time.Time
 	RoundTrips map[api.StableID]latency.Histogram
-	Open       []api.Finding
+	Rates      Rates
 	Loss       linkloss.Stretch
 }
 
@@ -76,7 +89,7 @@ func Enter(saved Notes, s Sample, keep time.Duration) (map[string][]byte, error)
 	}
 	notes := map[string][]byte{}
 	if d.Rates == nil {
-		d = day{map[api.StableID]latency.Histogram{}, map[string]mean{}}
+		d = day{map[api.StableID]latency.Histogram{}, Rates{}}
 		days, err := read[[]int64](saved, daysNote)
 		if err != nil {
 			return nil, err
@@ -91,11 +104,9 @@ func Enter(saved Notes, s Sample, keep time.Duration) (map[string][]byte, error)
 	for rack, h := range s.RoundTrips {
 		d.RoundTrips[rack] = d.RoundTrips[rack].Plus(h)
 	}
-	for _, f := range s.Open {
-		if rate := d.Rates[f.ID]; harmsPackets(&f) && f.LossRate > 0 {
-			rate.add(f.LossRate, 1)
-			d.Rates[f.ID] = rate
-		}
+	for id, rate := range s.Rates {
+		rate.join(d.Rates[id])
+		d.Rates[id] = rate
 	}
 	if len(s.Loss.Counts) > 0 {
 		var earlier linkloss.Stretch

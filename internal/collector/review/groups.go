@@ -77,6 +77,11 @@ func (g *groups) harmedBy(f *api.Finding) (harmed []int) {
 	}
 	add(ids.Device)
 	add(ids.Host)
+	for _, rack := range f.DarkRacks {
+		for _, name := range slices.Concat(rack.Switches, rack.Hosts) {
+			add(g.NamedAt(name, f.From))
+		}
+	}
 	for _, l := range ids.Links {
 		from, hasFrom := g.DeviceByStable(l.From)
 		to, hasTo := g.DeviceByStable(l.To)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"iter"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -22,7 +23,7 @@ type Outline struct {
 
 // A site is a finding's place. Those of one place share theirs.
 type site struct {
-	finding api.Finding // has nothing but the place, or else the harmed hosts
+	finding api.Finding // has nothing but the place, or else the harmed hosts and dark racks
 	key     string      // is the same under any names; empty unless it is a link, a switch or a shortlist
 }
 
@@ -44,7 +45,11 @@ func spellsOf(f *api.Finding) []spell {
 		from, until := f.Started.Add(s.From.Sub(f.From)), f.Started.Add(s.Until.Sub(f.From))
 		spells = append(spells, spell{from.UnixMicro(), until.UnixMicro()})
 	}
-	if last := &spells[len(spells)-1]; f.State == api.Open { // its latest harm is saved late
+	switch last := &spells[len(spells)-1]; {
+	case f.State != api.Open:
+	case f.Host != "" && !f.LinkFault(): // a dark rack gives no evidence until it returns
+		last.until = math.MaxInt64
+	default: // its latest harm is saved late
 		last.until = f.LastSeen.Add(api.CloseAfter + min(f.LastSeen.Sub(f.Started)/8, time.Minute)).UnixMicro()
 	}
 	return spells
@@ -119,8 +124,8 @@ func (o *Outlines) siteOf(f *api.Finding) *site {
 	s := &site{finding: api.Finding{Link: f.Link, Suspects: f.Suspects, Device: f.Device, Host: f.Host, IDs: f.PlaceIDs()}}
 	if f.Device != "" || len(f.Links()) > 0 {
 		s.key = placeKey(f)
-	} else if f.Host == "" {
-		s.finding.HarmedHosts = f.HarmedHosts
+	} else if f.Host == "" || len(f.DarkRacks) > 0 {
+		s.finding.HarmedHosts, s.finding.DarkRacks, s.finding.From = f.HarmedHosts, f.DarkRacks, f.From
 		return s
 	}
 	text, _ := json.Marshal([]any{f.Link, f.Suspects, f.Device, f.Host, s.finding.IDs}) // those are all strings

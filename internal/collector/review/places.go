@@ -57,9 +57,14 @@ func (r *reviewer) addToPlace(f *Outline, spells []spell) {
 	}
 }
 
-// rateOn prefers the diary's rate for a finding of several days, since its own is one figure for all of them.
+// rateOn prefers the diary's rate for a finding that is open, since its own is only the present one,
+// and for a finding of several days, since its own is one figure for all of them.
 func (r *reviewer) rateOn(f *Outline, at time.Time) float64 {
-	if rate := r.days[dayOf(at)].Rates[f.id]; rate.Weight > 0 && f.severalDays {
+	rate := r.days[dayOf(at)].Rates[f.id]
+	if dayOf(at) == dayOf(r.Now) {
+		rate.join(r.UnsavedRates[f.id])
+	}
+	if rate.Weight > 0 && (f.open || f.severalDays) {
 		return rate.value()
 	}
 	return f.lossRate

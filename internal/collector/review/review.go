@@ -26,6 +26,11 @@ type Question struct {
 	Unsaved map[api.StableID]latency.Histogram
 	// UnsavedLoss is the links' faint loss since the last entry.
 	UnsavedLoss linkloss.Stretch
+	// UnsavedRates are likewise those of the findings, on the day of Now.
+	UnsavedRates Rates
+	Now          time.Time
+	// Lost has the times whose findings the store may lack.
+	Lost []watch.Stretch
 }
 
 type reviewer struct {
@@ -58,14 +63,14 @@ func (q Question) Answer(saved Notes, findings iter.Seq2[*Outline, error]) (_ *a
 		}
 		r.add(f)
 	}
-	unseen, err := watch.Unseen(saved, q.Since, q.Until, r.groups.hosts)
+	unseen, err := watch.Unseen(saved, q.Topology, q.Since, q.Until, r.groups.hosts)
 	if err != nil {
 		return nil, err
 	}
 	answer := &api.Review{Since: q.Since, Until: q.Until, By: q.By, Step: r.step.Seconds(), Groups: []api.GroupReview{}}
 	answer.Columns = append([]string{}, slices.Sorted(maps.Keys(q.Labels))...)
 	for i, trips := range r.roundTrips() {
-		g := r.countMinutes(i, unseen[i])
+		g := r.countMinutes(i, slices.Concat(unseen[i], q.Lost))
 		g.RoundTrips, g.P50MS, g.P99MS = trips.Count(), trips.QuantileMS(0.5), trips.QuantileMS(0.99)
 		answer.Groups = append(answer.Groups, g)
 	}

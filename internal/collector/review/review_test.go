@@ -14,6 +14,7 @@ import (
 	"dropsight/internal/api"
 	"dropsight/internal/collector/latency"
 	"dropsight/internal/collector/linkloss"
+	"dropsight/internal/collector/watch"
 	"dropsight/internal/must"
 	"dropsight/internal/topology"
 )
@@ -94,10 +95,8 @@ func TestWorstRepeatedAndWorseningPlaces(t *testing.T) {
 	growing := r.fault("t1", 0, 10*dayLength, 8e-5)
 	growing.Severity = api.Warning
 	for n := range 10 {
-		open := *growing
-		open.LossRate = 1e-5 * float64(1+n/5*7)
 		trips := latency.Histogram{Counts: [17]uint64{4: 99, 9: 1}}
-		s := Sample{At: r.Since.AddDate(0, 0, n), Open: []api.Finding{open}}
+		s := Sample{At: r.Since.AddDate(0, 0, n), Rates: Rates{growing.ID: {Sum: 1e-5 * float64(1+n/5*7), Weight: 1}}}
 		s.RoundTrips = map[api.StableID]latency.Histogram{r.Topology.StableNamed("t1"): trips}
 		maps.Copy(r.notes, must.Get(Enter(r.note, s, 365*dayLength)))
 	}
@@ -118,12 +117,29 @@ func TestWorstRepeatedAndWorseningPlaces(t *testing.T) {
 	}
 }
 
+func TestADarkRackIsBadForItsGroupUntilItReturns(t *testing.T) {
+	r := newRig()
+	dark := api.Finding{ID: "dark", State: api.Open, Kind: api.Unknown, Severity: api.Critical, Host: "a"}
+	dark.Started = r.Until.Add(-time.Hour)
+	dark.LastSeen = dark.Started.Add(20 * time.Second)
+	for want, racks := range map[[2]int][]api.DarkRack{
+		{60, 0}:  {{Hosts: []string{"a"}}},
+		{60, 60}: {{Hosts: []string{"a"}}, {Switches: []string{"t2"}, Hosts: []string{"b"}}},
+	} {
+		dark.DarkRacks = racks
+		r.findings = []api.Finding{dark}
+		if g := r.review().Groups; [2]int{g[0].BadMinutes, g[1].BadMinutes} != want {
+			t.Errorf("the groups have %d and %d bad minutes, want %v", g[0].BadMinutes, g[1].BadMinutes, want)
+		}
+	}
+}
+
 func TestAYearsDiaryIsSmallAndThenGrowsNoMore(t *testing.T) {
 	r := newRig()
-	s := Sample{RoundTrips: map[api.StableID]latency.Histogram{}}
+	s := Sample{RoundTrips: map[api.StableID]latency.Histogram{}, Rates: Rates{}}
 	for i := range 210 { // racks of 4,000 hosts, with as many lasting faults
 		s.RoundTrips[api.StableID(fmt.Sprintf("%016x", i))] = latency.Histogram{Counts: [17]uint64{3: 1e7, 1e7, 1e5, 1e3}, Micros: 1e10}
-		s.Open = append(s.Open, api.Finding{ID: fmt.Sprintf("%012x", i), Kind: api.Loss, LossRate: 1e-4})
+		s.Rates[fmt.Sprintf("%012x", i)] = mean{Sum: 1e-4, Weight: 1}
 	}
 	for n := range 400 {
 		s.At = r.Since.AddDate(0, 0, n)
@@ -186,5 +202,29 @@ func TestAFindingIsDecodedOnceForEachRevision(t *testing.T) {
 	must.Do(outlines.Keep(revisions(3, 4)))
 	if decoded != 4 || len(outlines.byRevision) != 2 || len(outlines.sites) != 2 {
 		t.Errorf("%d were decoded, and %d kept with %d places", decoded, len(outlines.byRevision), len(outlines.sites))
+	}
+}
+
+func TestLostTimeIsNeverGood(t *testing.T) {
+	r := newRig()
+	r.Until = r.Since.Add(10 * time.Minute)
+	recorder := must.Get(watch.NewRecorder(r.note, dayLength))
+	look := watch.Look{Now: 1e12, Wall: r.Since.Add(-time.Minute), Topology: r.Topology, Vouched: &watch.Vouching{}}
+	look.Port = func(topology.LinkID) api.FabricPort { return api.FabricPort{Rate: 1} }
+	look.FloorAt = func(float64) float64 { return 1 }
+	for ; look.Wall.Before(r.Until.Add(time.Minute)); look.Wall = look.Wall.Add(watch.Period) {
+		look.Now = look.Now.Add(watch.Period)
+		spans := []api.Span{{From: look.Now.Add(-api.TallyMemory), Until: look.Now}}
+		for _, name := range []string{"a", "b"} {
+			d, _ := r.Topology.Named(name)
+			host := &r.Topology.Devices[d]
+			look.Vouched.Hear(host, []api.Tally{{Addr: host.Addrs[0], Sent: spans, Heard: spans}})
+		}
+		maps.Copy(r.notes, recorder.Record(&look))
+	}
+	before := r.review().Groups[0]
+	r.Lost = []watch.Stretch{{From: r.Since.UnixMicro(), Until: r.Since.Add(3 * time.Minute).UnixMicro()}}
+	if after := r.review().Groups[0]; before.GoodMinutes != 10 || after.GoodMinutes != 7 || after.UnwatchedMinutes != 3 {
+		t.Errorf("it had %d good minutes, and with three lost: %+v", before.GoodMinutes, after)
 	}
 }

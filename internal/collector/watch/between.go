@@ -288,20 +288,11 @@ func (q *question) take(what string, r record) {
 
 // readLosses notes the times whose findings the store may lack.
 func (q *question) readLosses(tx *kv.Tx) error {
-	now := momentOf(q.Wall)
-	if until := store.PrunedUntil(tx); until != 0 {
-		q.gap("", pruned, span{q.span.from, now + moment(until-q.Now) + mostBlur})
+	lost, err := losses(tx, q.Now, q.Wall)
+	for _, r := range lost {
+		q.gap("", r.kind, r.span)
 	}
-	lost, err := store.Gaps(tx)
-	for _, g := range lost {
-		// The reports of the backup's last moments came after it.
-		q.gap("", restored, span{momentOf(g.From.Add(-api.FoundWithin)), momentOf(cmp.Or(g.To, q.Wall))})
-	}
-	spans, unreadable := readUnweighed(tx)
-	for _, s := range spans {
-		q.gap("", unweighed, span{s[0], s[1]})
-	}
-	return errors.Join(err, unreadable)
+	return err
 }
 
 // readFindings lists those that bear on the pair, and counts them. It stops early only once harm is sure.

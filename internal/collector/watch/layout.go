@@ -33,6 +33,10 @@ type layout struct {
 	DeviceIDs, LinkIDs []api.StableID
 
 	doubtful map[api.StableID]bool // the hosts that may be any of several here, if the ids are guessed
+
+	// The devices' numbers, made when find first needs them.
+	byID   map[api.StableID]int
+	byName map[string]int // in lower case
 }
 
 func layoutOf(t *topology.Topology) *layout {
@@ -118,17 +122,30 @@ func (l *layout) owner(a netip.Addr) labelled {
 
 // find returns the number of a host, or else of the one that it has replaced under its name, or else -1.
 func (l *layout) find(h labelled, inUse *topology.Topology) int {
-	d := slices.Index(l.DeviceIDs, h.id)
-	if d < 0 {
-		d = slices.IndexFunc(l.Names, func(n string) bool { return strings.EqualFold(n, h.name) })
-		if d >= 0 && inUse.NameOf(l.DeviceIDs[d], "") != "" {
-			return -1
-		}
+	if l.byID == nil {
+		l.byID = numbered(l.DeviceIDs, func(id api.StableID) api.StableID { return id })
 	}
-	if d < 0 || !l.Host[d] {
+	d, found := l.byID[h.id]
+	if !found {
+		if l.byName == nil {
+			l.byName = numbered(l.Names, strings.ToLower)
+		}
+		d, found = l.byName[strings.ToLower(h.name)]
+		found = found && inUse.NameOf(l.DeviceIDs[d], "") == ""
+	}
+	if !found || !l.Host[d] {
 		return -1
 	}
 	return d
+}
+
+// numbered returns the index at which each key first appears.
+func numbered[K comparable](list []K, key func(K) K) map[K]int {
+	numbers := make(map[K]int, len(list))
+	for i, item := range slices.Backward(list) {
+		numbers[key(item)] = i
+	}
+	return numbers
 }
 
 // end is a probed address.
