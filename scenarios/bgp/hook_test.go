@@ -16,7 +16,7 @@ import (
 // onePercent is a fault that pages, and is confirmed, within seconds.
 const onePercent = "meta l4proto udp numgen random mod 100 0"
 
-// hookPatience is how long the hook may take to decide, once it runs: the collectors' next try, and its wait for traces.
+// hookPatience is how long the hook may take to decide: the collectors' next try, and its wait for traces.
 const hookPatience = 90 * time.Second
 
 // TestTheDrainHook has the shipped hook drain real routes where that is safe, and nowhere else.
@@ -85,7 +85,8 @@ func (f *fleet) startHook() {
 	script := "#!/bin/sh -e\ncase $1:$2 in\n"
 	for d := range f.asn {
 		for _, p := range f.ports[d] {
-			script += fmt.Sprintf("%s:%s) %s; %s;;\n", d, p.name, drainAt(d, p.name, ""), drainAt(p.peer, p.peerPort, ""))
+			near, far := drainAt(d, p.name, ""), drainAt(p.peer, p.peerPort, "")
+			script += fmt.Sprintf("%s:%s) %s; %s;;\n", d, p.name, near, far)
 		}
 	}
 	f.write(f.path("drain-port"), script+"esac\n")
