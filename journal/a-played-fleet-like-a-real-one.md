@@ -30,6 +30,22 @@ Each column is one run. The counts are from its busiest seconds. Nothing in the 
 - Agents start at random over 30 s, and connect only then. Their peers report unanswered visits meanwhile, of which the real tape has 220,000. One such visit in eight is simulated, because senders keep only 64 to a batch.
 
 It does not play the 3,000 delayed trains a second that real agents reported while their machines were overloaded by the start.
-Drawing the trains that cross spines' faults takes the player 2.2 cores, so it has twice the shards.
+
+## It shows the collapse
+
+Three runs of 120 s on 32 cores, with three collectors of 05c4d0c5 and no failover. The player was at most 0.31 s behind the clock, on 7 to 8 cores.
+
+| seed | floor faults placed, of 100 | false blames | standing faults late, of 114 | lag in the end | leader's memory and cores |
+|---|---|---|---|---|---|
+| 287140 | 0 | 4 | 5 | 52 s | 5.1 GB, 2.3 |
+| 723860 | 8 | 4 | 4 | 36 s | 5.3 GB, 2.2 |
+| 324190 | 0 | 1 | 0 | 36 s | 5.2 GB, 2.1 |
+
+The lag was over 5 s from the tenth second to the end of each. It grew more slowly than under real agents, where it gained 0.8 s a second.
+
+Three earlier runs were unfair, because the player filled its 12 shards and fell behind. Their lags ended at 79, 68 and 39 s. Three changes cured that, and they were measured only together.
+The shards' random sources no longer share cache lines, each pair of hosts is tried with 16 five-tuples in search of one that crosses a faulty spine link, and there are 18 shards.
+
+## A leader that is short of CPU
 
 `bench/livedin -starve` stops and continues the leader by its CPU clock, as a container's quota would. It needs no privilege, and measured 0.33 of a core when asked for a third.
