@@ -19,14 +19,12 @@ type reading struct {
 	cpuSeconds float64
 	atFronts   float64 // the part of the player's cpuSeconds that its fronts took
 	gb         float64 // resident, without the pages of files, which the kernel can take back
-	writtenMB  float64 // to disk
 	metrics    map[string]float64
 }
 
 func read(pid int) reading {
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	pages, failure := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
-	io, refusal := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
 	if err != nil || failure != nil {
 		return reading{}
 	}
@@ -34,13 +32,8 @@ func read(pid int) reading {
 		value, _ := strconv.ParseFloat(strings.Fields(string(text))[number-1], 64)
 		return value
 	}
-	var written float64
-	if refusal == nil {
-		written = field(io, 12) // write_bytes
-	}
 	return reading{
-		writtenMB: written / 1e6,
-		at:        time.Now(), cpuSeconds: (field(stat, 14) + field(stat, 15)) / 100,
+		at: time.Now(), cpuSeconds: (field(stat, 14) + field(stat, 15)) / 100,
 		gb: (field(pages, 2) - field(pages, 3)) * float64(os.Getpagesize()) / 1e9,
 	}
 }
@@ -50,13 +43,6 @@ func (r reading) coresSince(before reading) float64 {
 		return 0
 	}
 	return max(r.cpuSeconds-before.cpuSeconds, 0) / r.at.Sub(before.at).Seconds()
-}
-
-func (r reading) diskSince(before reading) float64 {
-	if before.at.IsZero() || r.at.IsZero() {
-		return 0
-	}
-	return max(r.writtenMB-before.writtenMB, 0) / r.at.Sub(before.at).Seconds()
 }
 
 // rateSince is how fast a counter has grown.
@@ -99,7 +85,6 @@ type figures struct {
 	leaderCores, leaderGB, lag, open, followerCores, followerGB, playerCores, playerGB, beats, reports series
 
 	frontCores series // a part of playerCores
-	diskMB     series // a second, by the leader
 
 	leader  int      // in the last sample, or -1 if no node said that it leads
 	lagging [][2]int // the seconds from which and to which samples had no leader, or a lag of fairLag
@@ -116,7 +101,6 @@ func (f *figures) add(before, now []reading) {
 		case r.metrics["leader"] == 1:
 			f.leaderCores.add(r.coresSince(before[i]))
 			f.leader = i
-			f.diskMB.add(r.diskSince(before[i]))
 			f.leaderGB.add(r.gb)
 			f.lag.add(r.metrics["analysis_lag_seconds"])
 			f.open.add(r.metrics["findings_open"])
@@ -158,16 +142,16 @@ func (f *figures) laggingText() string {
 // leaderText is the leader's columns.
 func (f *figures) leaderText() string {
 	if f.leader < 0 {
-		return fmt.Sprintf("%-44s", "  none answers")
+		return fmt.Sprintf("%-32s", "  none answers")
 	}
-	return fmt.Sprintf("%6d %6.2f %5.1f %6.1f %5.0f %11.0f",
-		f.leader, f.leaderCores.last, f.leaderGB.last, f.lag.last, f.open.last, f.diskMB.last)
+	return fmt.Sprintf("%6d %6.2f %5.1f %6.1f %5.0f",
+		f.leader, f.leaderCores.last, f.leaderGB.last, f.lag.last, f.open.last)
 }
 
 // measure prints a line for each sample of the duration, and returns their summary.
 func (g *group) measure(ctx context.Context, player int, giveUp func(error)) string {
 	var f figures
-	fmt.Println("   s leader  cores    GB  lag s  open   disk MB/s" +
+	fmt.Println("   s leader  cores    GB  lag s  open" +
 		"  follower cores  agents cores    GB  heartbeats/s  reports/s")
 	before, began := g.readAll(ctx, player), time.Now()
 	second := 0
@@ -186,11 +170,10 @@ func (g *group) measure(ctx context.Context, player int, giveUp func(error)) str
 	}
 	return fmt.Sprintf(`leader        %.2f cores, at most %.2f; at most %.1f GB; lag at most %.0f s, and %.0f s in the end
 behind        with a lag of %d s or no leader: %s
-disk          the leader wrote %.0f MB/s
 a follower    %.2f cores; at most %.1f GB
 played agents %.2f cores, %.2f of them in fronts; at most %.1f GB; %.0f heartbeats and %.0f reports taken a second
 `, f.leaderCores.mean(), f.leaderCores.most, f.leaderGB.most, f.lag.most, f.lag.last,
-		fairLag, f.laggingText(), f.diskMB.mean(),
+		fairLag, f.laggingText(),
 		f.followerCores.mean(), f.followerGB.most, f.playerCores.mean(), f.frontCores.mean(), f.playerGB.most,
 		f.beats.mean(), f.reports.mean())
 }
