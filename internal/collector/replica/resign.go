@@ -49,6 +49,7 @@ func (l *Leadership) checkContact() {
 		}
 	}
 	if heard <= len(voters)/2 || l.s.raft.BasicStatus().RaftState != raft.StateLeader {
+		l.s.cfg.Log.Info("stepping down, because this node has lost touch with a majority", "heard", heard, "of", len(voters))
 		l.resign(anyVoter)
 	}
 }
