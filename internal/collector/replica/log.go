@@ -27,6 +27,7 @@ const (
 	keepBytes   = 128 << 20
 	keepEntries = 20_000
 	entryBytes  = 200 // of memory, beside the data
+	trimShare   = 64  // an overfull log gives up one in so many entries more than it must
 )
 
 // raftLog is the tail of the log. Raft reads it from memory; the file is read only at start.
@@ -133,10 +134,7 @@ func (l *raftLog) save(batch []*raftpb.Message, applied uint64) error {
 				return err
 			}
 		}
-		for l.first < applied && len(l.sizes) > 1 && l.overfull() {
-			tx.Delete(kv.Key(entryTable, l.first))
-			l.first, l.bytes, l.sizes = l.first+1, l.bytes-l.sizes[0], l.sizes[1:]
-		}
+		l.trim(tx, applied)
 		return l.writeHardState(tx)
 	})
 	if err != nil {
@@ -153,6 +151,23 @@ func (l *raftLog) save(batch []*raftpb.Message, applied uint64) error {
 		return l.Compact(l.first - 1)
 	}
 	return nil
+}
+
+// trim removes the oldest entries of a log that is overfull, and then some more.
+// The file rewrites the neighbours of whatever it removes, so one at a time would double what the log writes.
+func (l *raftLog) trim(tx *kv.Tx, applied uint64) {
+	if !l.overfull() {
+		return
+	}
+	for spare := len(l.sizes) / trimShare; l.first < applied && len(l.sizes) > 1; {
+		if !l.overfull() {
+			if spare--; spare < 0 {
+				return
+			}
+		}
+		tx.Delete(kv.Key(entryTable, l.first))
+		l.first, l.bytes, l.sizes = l.first+1, l.bytes-l.sizes[0], l.sizes[1:]
+	}
 }
 
 // hold keeps more entries until release, and then for as long again, in which the receiver opens the file and catches up.

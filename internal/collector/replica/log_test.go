@@ -54,3 +54,27 @@ func TestLogIsTrimmedOverwrittenAndMatchedToTheState(t *testing.T) {
 		t.Errorf("with an old state it ends at %v with %v", l.last(), l.hard)
 	}
 }
+
+func TestAFullLogIsTrimmedInStrides(t *testing.T) {
+	g := &group{TB: t}
+	db, err := kv.Open(filepath.Join(t.TempDir(), logFile))
+	g.must(err)
+	defer db.Close()
+	l, err := loadLog(db, meta{Group: "g", Applied: position{1, 1}})
+	g.must(err)
+	g.must(l.save(appendMessage(2, 2, keepEntries), 1))
+	trims := 0
+	for last := uint64(keepEntries); last < keepEntries+1000; last += 50 {
+		first := l.first
+		g.must(l.save(appendMessage(2, last+1, last+50), last))
+		if l.first != first {
+			trims++
+		}
+		if kept := len(l.sizes); kept > keepEntries || kept < keepEntries*97/100 {
+			t.Fatalf("it keeps %d entries", kept)
+		}
+	}
+	if trims > 4 {
+		t.Errorf("%d of 20 commits trimmed the log", trims)
+	}
+}
