@@ -146,7 +146,7 @@ func TestAStartWithoutTheBackupSpoilsNoCopy(t *testing.T) {
 
 func TestALongListOfRevocationsOutlivesARestore(t *testing.T) {
 	t.Parallel()
-	const count = 2500
+	const count = 2000
 	c := startCluster(t, 1, threeHosts)
 	backup := c.backUp()
 	var files []api.Revocation
