@@ -24,6 +24,6 @@
 
 ## Tests and cost
 
-`TestADarkRackPagesWhereverItsTracesEnd`, `TestADarkRackPagesUnderALeaderThatKeepsStalling` and `TestALeadersOwnStallsMakeNoHostSilent`. On FRR routers the page came after 20 s in three runs of three.
+`TestADarkRackPagesWhereverItsTracesEnd`, `TestADarkRackPagesUnderALeaderThatKeepsStalling` and `TestALeadersOwnStallsMakeNoHostSilent`. On FRR routers the page came after 20 s in three runs of three. With all collectors stopped for 1.2 s in every 8, it came after 21 s, and a paused rack beside it did not page.
 
 A stalling leader calls a host silent after 20 s, where a steady one takes 5. A rack whose agents have all died without a goodbye now also pages if no switch at all answers traces to it, or if the topology has the whole rack under the wrong switch.

@@ -25,3 +25,5 @@ Revisions go by the group's wall clock, so a `revoke` after the restore outranks
 
 A revoked host is admitted from the start of the group until a keeper's second heartbeat. It learns only the backup's probe key, which it knew.
 Tests cover the leader with played heartbeats, and the agent against a played leader. No lab has run the two together.
+
+**Since then.** [Copies are merged](revocations-are-merged.md), and no longer replace the list.

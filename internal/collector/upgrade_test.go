@@ -29,7 +29,7 @@ func (c *cluster) released(version, name string) []byte {
 
 func TestTheDataOfAReleaseOpensWhole(t *testing.T) {
 	t.Parallel()
-	for _, version := range []string{"v0.1.0", "v0.2.0", "v0.3.0", "v0.4.0", "v0.5.0", "v0.6.0"} {
+	for _, version := range []string{"v0.1.0", "v0.2.0", "v0.3.0", "v0.4.0", "v0.5.0", "v0.6.0", "v0.7.0"} {
 		t.Run(version, func(t *testing.T) { opensWhole(t, version) })
 	}
 }
