@@ -31,7 +31,8 @@ func pagesWhileTracesDraw(t *testing.T, lastHop string, traces ...[]string) bool
 		}
 		return path
 	}
-	there, back := trace([]string{"tor-0-1-1", "agg-0-1-0", lastHop}), trace([]string{"tor-0-1-0", "agg-0-1-0", "tor-0-1-1"})
+	there := trace([]string{"tor-0-1-1", "agg-0-1-0", lastHop})
+	back := trace([]string{"tor-0-1-0", "agg-0-1-0", "tor-0-1-1"})
 	d.report(sender, api.Report{Surveys: []api.Survey{{Tuple: tuple, Path: *there}}})
 	d.report(victim, api.Report{Surveys: []api.Survey{{Tuple: api.Tuple{Src: tuple.Dst, Dst: tuple.Src}, Path: *back}}})
 	for name := range d.beats {

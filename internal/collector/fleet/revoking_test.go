@@ -52,12 +52,14 @@ func TestARevokedHostTakesNoNameFromItsOwnAddress(t *testing.T) {
 	t.Parallel()
 	m := startManager(t, twoHosts)
 	must(t, m.awaitOrders())
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(`{"revocations":[{"host":"a"}]}`))
+	revokeA := strings.NewReader(`{"revocations":[{"host":"a"}]}`)
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", revokeA)
 	must(t, m.ServeRevoke(httptest.NewRecorder(), request))
 	claimB := func(source netip.Addr, secret uint64) int {
 		body, err := api.Marshal(api.Heartbeat{Name: "b", Run: secret})
 		must(t, err)
-		return m.Answer(t.Context(), &Beat{Body: body, At: m.Timeline.Now(), Source: source, Holder: creds.Holder{Secret: secret}}).Status
+		beat := &Beat{Body: body, At: m.Timeline.Now(), Source: source, Holder: creds.Holder{Secret: secret}}
+		return m.Answer(t.Context(), beat).Status
 	}
 	o := m.orders.Load()
 	a, _ := o.named("a")

@@ -174,5 +174,7 @@ func (rec Record) Only(keep func(subject string, last Change) bool) Record {
 
 // Part returns one of n parts of about equal size. They can be merged in any order.
 func (rec Record) Part(i, n int) Record {
-	return rec.Only(func(subject string, _ Change) bool { return crc32.ChecksumIEEE([]byte(subject))%uint32(n) == uint32(i) })
+	return rec.Only(func(subject string, _ Change) bool {
+		return crc32.ChecksumIEEE([]byte(subject))%uint32(n) == uint32(i)
+	})
 }

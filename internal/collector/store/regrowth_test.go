@@ -51,13 +51,16 @@ func TestGrowthIsMeasuredFromTheRateThatPaged(t *testing.T) {
 		pages     []int
 		inFormat8 []int
 	}{
-		"far worse after a lull":  {spell(5e-4, open(35, 0.05), open(40, 0.05), open(90, 0.05)), []int{35}, nil},
-		"a rough first figure":    {spell(5e-4, open(35, 1e-3), open(37, 0.02), open(39, 0.05)), []int{37}, nil},
-		"after a long lull":       {spell(5e-4, open(130, 1e-4), open(132, 0.05), open(190, 0.05)), []int{132}, nil},
-		"soon after the page":     {[]reading{open(0, 5e-4), open(10, 0), open(11, 1e-3), open(13, 0.05)}, []int{13}, nil},
-		"a step in each lull":     {spell(5e-4, open(99, 2e-3), open(110, 0), open(200, 8e-3)), []int{200}, nil},
-		"shown once it is over":   {spell(5e-4, reading{50, 0.05, true}, reading{70, 0.05, true}), []int{50}, nil},
-		"unchanged after lulls":   {spell(0.05, open(35, 1e-3), open(37, 0.05), open(50, 0), open(150, 1e-3), open(152, 0.05), open(190, 0.05)), nil, nil},
+		"far worse after a lull": {spell(5e-4, open(35, 0.05), open(40, 0.05), open(90, 0.05)), []int{35}, nil},
+		"a rough first figure":   {spell(5e-4, open(35, 1e-3), open(37, 0.02), open(39, 0.05)), []int{37}, nil},
+		"after a long lull":      {spell(5e-4, open(130, 1e-4), open(132, 0.05), open(190, 0.05)), []int{132}, nil},
+		"soon after the page":    {[]reading{open(0, 5e-4), open(10, 0), open(11, 1e-3), open(13, 0.05)}, []int{13}, nil},
+		"a step in each lull":    {spell(5e-4, open(99, 2e-3), open(110, 0), open(200, 8e-3)), []int{200}, nil},
+		"shown once it is over":  {spell(5e-4, reading{50, 0.05, true}, reading{70, 0.05, true}), []int{50}, nil},
+		"unchanged after lulls": {
+			spell(0.05, open(35, 1e-3), open(37, 0.05), open(50, 0), open(150, 1e-3), open(152, 0.05), open(190, 0.05)),
+			nil, nil,
+		},
 		"light for a while":       {spell(0.05, open(35, 2e-4), open(60, 2e-4), open(70, 0.05)), nil, []int{70}},
 		"it paged anew, and grew": {spell(0.05, open(130, 2e-4), open(160, 0.01)), []int{160}, []int{160}},
 		"tenfold, read high at first": {
