@@ -121,7 +121,7 @@ func TestASampleHasNoReportsInPlaceOfThoseThatAreGone(t *testing.T) {
 
 func TestAnOpenFindingIsReviewedByItsMeanRate(t *testing.T) {
 	t.Parallel()
-	m := startManager(t, threeHosts)
+	m := startWithoutLocator(t, threeHosts)
 	o, err := m.currentOrders(t.Context())
 	must(t, err)
 	f := api.Finding{ID: "f", Kind: api.Loss, State: api.Open, Link: new(o.topology.API(0))}

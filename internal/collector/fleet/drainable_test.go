@@ -12,9 +12,12 @@ import (
 	"time"
 
 	"dropsight/internal/api"
+	"dropsight/internal/collector/analysis"
 	"dropsight/internal/collector/impact"
+	"dropsight/internal/collector/peer"
 	"dropsight/internal/collector/store"
 	"dropsight/internal/collector/term"
+	"dropsight/internal/collector/term/termtest"
 	"dropsight/internal/lab/clos"
 	"dropsight/internal/lab/clos/clostest"
 	"dropsight/internal/locate/seam"
@@ -37,6 +40,19 @@ func quietFabric(t testing.TB, spec clos.Spec) (*orders, func() *drainEvidence) 
 		}
 		return e
 	}
+}
+
+// startWithoutLocator is startManager for a test that saves findings of its own, which a locator would take over.
+func startWithoutLocator(t *testing.T, csv string) *Manager {
+	node, now := termtest.Start(t)
+	offer, err := NewOffer(termtest.Address, parse(t, csv), Options{})
+	must(t, err)
+	peers := peer.Client{Node: node, Address: termtest.Address, Log: now.Log}
+	m := NewManager(&Node{Peers: peers, Offer: offer}, now, &analysis.Analysis{Term: now})
+	var duties sync.WaitGroup
+	t.Cleanup(duties.Wait)
+	duties.Go(m.Govern)
+	return m
 }
 
 func firstUplinks(t *topology.Topology) []topology.LinkID {
@@ -135,7 +151,7 @@ func TestOfTwoDrainsAtOnceOnlyOneIsSafe(t *testing.T) {
 func TestFindingsOnSwitchesAndWithoutAPlaceCountAgainstADrain(t *testing.T) {
 	t.Parallel()
 	o, _ := quietFabric(t, fourByFour)
-	m, uplinks := startManager(t, string(o.topology.CSV())), firstUplinks(o.topology)
+	m, uplinks := startWithoutLocator(t, string(o.topology.CSV())), firstUplinks(o.topology)
 	beyond := o.topology.API(uplinks[1]).ToDevice
 	elsewhere := api.Link{}
 	for _, l := range o.topology.Devices[o.topology.Links[uplinks[1]].To].Out {
