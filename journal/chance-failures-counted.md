@@ -12,7 +12,7 @@ The code is 0.7.0, except that `unit`, `race` and the packages alone had the fir
 | `standing`, its first fault only | 6 to 12 stages at once | 0 of 28 |
 | `standing`, seed 1 | 4 to 12 stages at once, two of them stopped for 40 ms | 0 of 8 |
 | `standing`, five other seeds | 12 stages at once | 0 of 5 |
-| `standing`, seed 1 | 10 stages at once, and from halfway 40 to 80 other test processes | 4 of 10 |
+| `standing`, seed 1 | 10 stages at once, and for most of the run 40 to 80 other test processes | 4 of 10 |
 | `commands` | Alone, or two at once beside four busy loops | 0 of 5 |
 | `history3`, `history5` | Beside busy loops and each other's labs | 0 of 1 each |
 | `operations` | Likewise | 0 of 4 |
