@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/flate"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"dropsight/internal/api"
 	"dropsight/internal/creds"
+	"dropsight/internal/known"
 	"dropsight/internal/must"
 )
 
@@ -200,4 +202,18 @@ func TestRevocationsOfOlderReleasesOutliveARestore(t *testing.T) {
 			c.expectRevoked("a c")
 		})
 	}
+}
+
+func TestARestoredGroupNeverAdmitsARevokedHost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, threeHosts)
+	backup := c.backUp()
+	c.revoke(false, hostA)
+	c.calls("b", nil)
+	c.startOver(backup)
+	var failure error
+	if c.as("a").triesOwnRun("a") == admitted {
+		failure = errors.New("it is admitted before an agent with a copy has called")
+	}
+	known.Expect(t, "restored-revocations", "admitted before", failure)
 }
