@@ -1,6 +1,7 @@
 package twohost
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"dropsight/internal/api"
+	"dropsight/internal/known"
 	"dropsight/internal/must"
 )
 
@@ -106,6 +108,21 @@ func TestAShaperThatDropsOtherTrafficHidesNoLoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Other traffic keeps about 50 ms of queue in the shaper, which drops nothing.
+func TestAShaperWithALongQueueHidesNoLoss(t *testing.T) {
+	t.Parallel()
+	caller, router := twoHosts(t)
+	caller.sh("tc qdisc add dev eth0 root tbf rate 10mbit burst 8k limit 10m")
+	flood(t, caller, 0, "198.18.0.1:9")
+	router.sh(dropFrom, "swp0")
+	r := call(t, caller, listenerAddr, Settings{Rate: 2000, Size: 200, MTU: 1500, Duration: 5 * time.Second})
+	var hidden error
+	if c := r.Out.Counters; c.Lost < 30 {
+		hidden = fmt.Errorf("of about 100 lost probes, %d are vouched for and %d put down to the host", c.Lost, c.HostSide)
+	}
+	known.Expect(t, "long-host-queue", "are vouched for", hidden)
 }
 
 func TestSendsThatIPsecDiscardsAreNotLoss(t *testing.T) {
