@@ -494,6 +494,104 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [tests-on-two-cores](tests-on-two-cores.md) | The README's test command failed on 2 cores |
 | [history-with-operations](history-with-operations.md) | An operator's work in the history check |
 
+## Since version 0.7.0
+
+| file | subject |
+|---|---|
+| [a-disk-that-keeps-failing](a-disk-that-keeps-failing.md) | A disk that kept failing grew a cut-off agent's spool without a bound |
+| [a-leader-that-went-at-36-s](a-leader-that-went-at-36-s.md) | A change of leader that no event caused |
+| [a-new-ethernet-address-across-a-restart](a-new-ethernet-address-across-a-restart.md) | A new Ethernet address across a restart paged the link |
+| [a-played-fleet-like-a-real-one](a-played-fleet-like-a-real-one.md) | A played fleet that loads the leader as a real one does |
+| [a-quick-listing-and-long-tapes](a-quick-listing-and-long-tapes.md) | A quick listing of reports, and tapes that hold a whole run |
+| [a-refused-probe-was-counted-twice](a-refused-probe-was-counted-twice.md) | A probe that a shaper refused was counted twice |
+| [a-second-answer-took-back-the-first](a-second-answer-took-back-the-first.md) | A second answer took back the first |
+| [an-answer-without-terms-ended-a-hold](an-answer-without-terms-ended-a-hold.md) | An answer without terms ended an earlier hold |
+| [an-old-test-replaced-a-newer](an-old-test-replaced-a-newer.md) | An old clean test replaced a newer failed one |
+| [anothers-ipsec-peer-voided-the-host](anothers-ipsec-peer-voided-the-host.md) | Another program's dead IPsec peer voided all that a host sent |
+| [calling-from-a-revoked-address](calling-from-a-revoked-address.md) | A revoked machine took a new name from its own address |
+| [chance-failures-counted](chance-failures-counted.md) | CI's chance failures, counted |
+| [dark-rack-without-a-route](dark-rack-without-a-route.md) | A rack without power never paged under BGP, or under a leader that kept stalling |
+| [growth-across-a-lull](growth-across-a-lull.md) | A link that came back a hundred times worse paged nobody |
+| [labels-took-the-lead-away](labels-took-the-lead-away.md) | Labels could cost the leader its lead, and act on a terminal |
+| [pages-bounded-by-memory](pages-bounded-by-memory.md) | Large reports took the leader to 5 GB |
+| [panics-are-contained](panics-are-contained.md) | A panic no longer ends a collector |
+| [path-left-state-on-servers](path-left-state-on-servers.md) | `path` left state on servers |
+| [path-took-the-other-nic](path-took-the-other-nic.md) | `path` took the other NIC, and was clean for a paused host |
+| [probe-called-a-wait-a-drop](probe-called-a-wait-a-drop.md) | `probe` called the fabric's losses a host's drops |
+| [reserve-while-a-sync-hangs](reserve-while-a-sync-hangs.md) | A crash lost the reports that came while a sync hung |
+| [review-called-unwatched-time-good](review-called-unwatched-time-good.md) | `review` called unwatched time good, and took a present rate for a day's |
+| [revocations-are-merged](revocations-are-merged.md) | An agent's copy of the revocations replaced the list |
+| [safe-drains-that-did-harm](safe-drains-that-did-harm.md) | Drains that were called safe, and did harm |
+| [slow-disks-test-was-uneven](slow-disks-test-was-uneven.md) | The test of equally slow disks made them unequal |
+| [the-hook-on-real-routers](the-hook-on-real-routers.md) | The drain hook had no test on real routers |
+| [unplaced-host-in-a-named-finding](unplaced-host-in-a-named-finding.md) | The locator panicked beside a host that the topology lacked |
+| [verify-at-a-low-limit](verify-at-a-low-limit.md) | `verify` takes minutes at a low limit |
+| [verify-ended-the-leader](verify-ended-the-leader.md) | One `verify` ended the leader |
+| [what-collectors-write-to-disk](what-collectors-write-to-disk.md) | What collectors write to disk, and how long the room for reports lasts |
+
+## Bugs of version 0.7.0
+
+Independent tests and a reading of the code found the numbered bugs. Those with an A were known before, and are listed only if they were taken up. The last rows were suspected, or turned up during the fixes.
+
+| no. | bug | state | entry |
+|---|---|---|---|
+| 1.1 | `verify` ends the leader | Fixed | [verify-ended-the-leader](verify-ended-the-leader.md), [panics-are-contained](panics-are-contained.md) |
+| 1.2 | `path` opens a host's firewall, or cuts a container off | Fixed | [path-left-state-on-servers](path-left-state-on-servers.md) |
+| 1.3 | `path` gives a live socket an error | Fixed | [path-left-state-on-servers](path-left-state-on-servers.md) |
+| 1.4 | An agent's copy replaces the revocations | Fixed | [revocations-are-merged](revocations-are-merged.md) |
+| 1.5 | Large reports take the leader to 5 GB | Fixed | [pages-bounded-by-memory](pages-bounded-by-memory.md) |
+| 1.6 | The locator panics beside an unplaced host | Fixed | [unplaced-host-in-a-named-finding](unplaced-host-in-a-named-finding.md) |
+| 2.1 | The hook drains onto a black hole | Fixed | [safe-drains-that-did-harm](safe-drains-that-did-harm.md) |
+| 2.2 | A safe drain cuts two racks apart | Fixed, as are two drains at once | [safe-drains-that-did-harm](safe-drains-that-did-harm.md) |
+| 2.3 | A sibling that is down vouches for a drain, and the leader's lag is ignored | Fixed | [safe-drains-that-did-harm](safe-drains-that-did-harm.md) |
+| 2.4 | A dark rack never pages under BGP, or under a stalling leader | Fixed | [dark-rack-without-a-route](dark-rack-without-a-route.md) |
+| 2.5 | A link that returns far worse pages nobody | Fixed in store format 9. Eightfold growth can page too | [growth-across-a-lull](growth-across-a-lull.md) |
+| 2.6 | An old `clean` replaces a newer failed test | Fixed | [an-old-test-replaced-a-newer](an-old-test-replaced-a-newer.md) |
+| 3.1 | The leader never catches up with 4,000 real agents | Not fixed yet | [a-played-fleet-like-a-real-one](a-played-fleet-like-a-real-one.md) |
+| 3.2 | Healthy places are named and confirmed beside 8 to 14 standing faults | Not fixed yet | |
+| 3.3 | A lossy spine has a healthy link confirmed, and a lossy leaf pages nine times | Not fixed yet | |
+| 3.4 | A fault behind settled ones is never named; unchanged links page again, and a repaired one stays open | Not fixed yet | |
+| 3.5 | Two standing faults hide a heavier one, or take its flips | Not fixed yet | |
+| 3.6 | A healthy link is blamed after the leader's death, at 4,000 hosts | Not fixed yet | |
+| 3.7 | Healthy links are named on a starved machine | Not reached | |
+| 3.8 | A healthy parallel cable is named if a spine answers from one cable | Not reached | |
+| 3.9 | A standing null route pages again, and loss of medium packets passes for congestion | Not reached | |
+| 3.10 | 4 of 250 random runs name a healthy place | Not reached | |
+| 4.1 | A default route moves an unreachable host or rack to the border leaf | Not reached | |
+| 4.2 | An LLDP alias names the next server's port | Not reached | |
+| 4.3 | A late rack erases the map, and a dead host link or a clash of names blocks the search | Not reached | |
+| 4.4 | A load loses acknowledgements and silences, and a difference outlives its repair | Not reached | |
+| 4.5 | Leaves get wrong or changing names | Not reached | |
+| 4.6 | `import` crosses parallel cables, joins namesakes and keeps a management port | Not reached | |
+| 5.1 | A busy host discards one real loss in seven | Fixed, as a unit test shows. `1000-agents` was not rerun | [a-second-answer-took-back-the-first](a-second-answer-took-back-the-first.md) |
+| 5.2 | Another program's dead IPsec peer has healthy links named | Fixed | [anothers-ipsec-peer-voided-the-host](anothers-ipsec-peer-voided-the-host.md) |
+| 5.3 | A busy shaper hides lasting loss | Fixed for queues of under 20 ms. Longer ones were not tried (`long-host-queue`) | [a-refused-probe-was-counted-twice](a-refused-probe-was-counted-twice.md) |
+| 5.4 | A new Ethernet address across a restart pages the link | Fixed if the agent keeps its data folder | [a-new-ethernet-address-across-a-restart](a-new-ethernet-address-across-a-restart.md) |
+| 6.1 | `path` takes the other NIC, is `clean` for a paused host, and fails behind NAT | Fixed | [path-took-the-other-nic](path-took-the-other-nic.md), [path-left-state-on-servers](path-left-state-on-servers.md) |
+| 6.2 | `review` calls unwatched minutes good | Fixed | [review-called-unwatched-time-good](review-called-unwatched-time-good.md) |
+| 6.3 | `review` shows a wrong rate, and lists healthy links as faint | Fixed | [review-called-unwatched-time-good](review-called-unwatched-time-good.md), [pages-bounded-by-memory](pages-bounded-by-memory.md) |
+| 6.4 | `verify` takes minutes under a low `--max-mbit` | Open. It was measured at 132 s, and no cure was built, since agents would have to thin the rotation (`verify-slow-at-low-limit`) | [verify-at-a-low-limit](verify-at-a-low-limit.md) |
+| 6.5 | The page counts untested cables as tested, and acknowledging together swallows a worsening | Not reached | |
+| 6.6 | The page hides whether a fault is confirmed, its plots have no scale, and Verify shows no early progress | Not reached | |
+| A1 | A rollback of an agent's disk doubles reports | Open. One way to `rollback-large-backlog` is fixed, and `rollback-full-spool` has no exact cure | [a-disk-that-keeps-failing](a-disk-that-keeps-failing.md) |
+| A2 | A crash on a hung disk loses waiting reports | Fixed for syncs that hang. Open for a frozen file system (`agent-disk`) | [reserve-while-a-sync-hangs](reserve-while-a-sync-hangs.md) |
+| A6 | At 4,000 hosts, the default room holds an hour of reports | Measured and documented, but not fixed | [what-collectors-write-to-disk](what-collectors-write-to-disk.md) |
+| A7 | `agent.pem` can take a host that never had an agent | Fixed for a caller from a revoked host's address. The rest is open (`shared-credentials`) | [calling-from-a-revoked-address](calling-from-a-revoked-address.md) |
+| A8 | A restore admits revoked hosts | Fixed for a `revoke` that comes first, and for long lists. Open until an agent with a copy calls, and if `collector.pem` has changed (`restored-revocations`) | [revocations-are-merged](revocations-are-merged.md) |
+| A9 | `path` gives an IPv6 UDP socket an error | Fixed | [path-left-state-on-servers](path-left-state-on-servers.md) |
+| A23 | Late NIC counters have real losses given up | Fixed, as 5.1 | [a-second-answer-took-back-the-first](a-second-answer-took-back-the-first.md) |
+| A48 | A confirmed finding becomes a list after a failover and a sibling's drain | Open. It showed again in one run of three, and no cure was tried (`only-listed`) | [the-hook-on-real-routers](the-hook-on-real-routers.md) |
+| A61 | CI's budgets let scenarios fail | Not reached | |
+| A63 | `TestALeaderStaysWhileAllDisksAreSlow` fails by chance | Fixed. The test was wrong | [slow-disks-test-was-uneven](slow-disks-test-was-uneven.md) |
+| A64 | No test runs the drain hook on real routers | Fixed. Three of its steps are expected to fail (`only-listed`) | [the-hook-on-real-routers](the-hook-on-real-routers.md) |
+| | Labels cost the leader its lead, and act on a terminal | Fixed | [labels-took-the-lead-away](labels-took-the-lead-away.md) |
+| | A queued test keeps its old topology | Fixed | [an-old-test-replaced-a-newer](an-old-test-replaced-a-newer.md) |
+| | A paused fleet refuses a first agent, and blames a firewall | The refusal is right, going by the code. Its text now names the pause, which no test checks | |
+| | An answer without terms ends an earlier hold | Fixed | [an-answer-without-terms-ended-a-hold](an-answer-without-terms-ended-a-hold.md) |
+| | `probe` calls the fabric's losses a host's drops | Fixed. They are now unaccounted for while the receiver is held up | [probe-called-a-wait-a-drop](probe-called-a-wait-a-drop.md) |
+| | Collectors write many times what they save | Partly fixed, from 37.8 to 32 MB/s. The rest needs a new format or more latency | [what-collectors-write-to-disk](what-collectors-write-to-disk.md) |
+| | The leader changed once with no event to cause it | The cause is unknown. Such a change is now logged | [a-leader-that-went-at-36-s](a-leader-that-went-at-36-s.md) |
+
 ## Since version 0.6.0
 
 | file | subject |

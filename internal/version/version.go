@@ -7,7 +7,7 @@ import (
 )
 
 // latest is the newest release in CHANGELOG.md.
-const latest = "0.6.0"
+const latest = "0.7.0"
 
 // release is set by the Makefile, so that a binary and its package agree.
 var release string
