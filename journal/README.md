@@ -462,6 +462,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | file | bug |
 |---|---|
 | [checks-that-said-passed](checks-that-said-passed.md) | CI excused false blames, and passed stages that had not run |
+| [changed-checks-reviewed](changed-checks-reviewed.md) | Four changed checks had become weaker |
 | [found-by-testing-the-fixes](found-by-testing-the-fixes.md) | Bugs that tests of the last fixes found, and that are still open |
 | [ci-failed-by-chance](ci-failed-by-chance.md) | Six ways in which CI failed by chance |
 | [probe-lost-its-last-losses](probe-lost-its-last-losses.md) | `probe` stopped answering before its peer had judged |
@@ -496,9 +497,12 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 
 ## Since version 0.7.0
 
+**Some of this work is only in [patches](work-kept-as-patches.md).** That entry says which, and overrules the states below.
+
 | file | subject |
 |---|---|
 | [a-disk-that-keeps-failing](a-disk-that-keeps-failing.md) | A disk that kept failing grew a cut-off agent's spool without a bound |
+| [a-leader-for-four-thousand-agents](a-leader-for-four-thousand-agents.md) | A leader for 4,000 real agents: counting and fitting, kept as a patch |
 | [a-leader-that-went-at-36-s](a-leader-that-went-at-36-s.md) | A change of leader that no event caused |
 | [a-new-ethernet-address-across-a-restart](a-new-ethernet-address-across-a-restart.md) | A new Ethernet address across a restart paged the link |
 | [a-played-fleet-like-a-real-one](a-played-fleet-like-a-real-one.md) | A played fleet that loads the leader as a real one does |
@@ -513,6 +517,7 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [dark-rack-without-a-route](dark-rack-without-a-route.md) | A rack without power never paged under BGP, or under a leader that kept stalling |
 | [growth-across-a-lull](growth-across-a-lull.md) | A link that came back a hundred times worse paged nobody |
 | [labels-took-the-lead-away](labels-took-the-lead-away.md) | Labels could cost the leader its lead, and act on a terminal |
+| [open-leads-drains-and-pages](open-leads-drains-and-pages.md) | Open leads on drains and pages |
 | [pages-bounded-by-memory](pages-bounded-by-memory.md) | Large reports took the leader to 5 GB |
 | [panics-are-contained](panics-are-contained.md) | A panic no longer ends a collector |
 | [path-left-state-on-servers](path-left-state-on-servers.md) | `path` left state on servers |
@@ -520,14 +525,19 @@ One file for each bug: who found it, how it showed, its cause, the fix with its 
 | [probe-called-a-wait-a-drop](probe-called-a-wait-a-drop.md) | `probe` called the fabric's losses a host's drops |
 | [reserve-while-a-sync-hangs](reserve-while-a-sync-hangs.md) | A crash lost the reports that came while a sync hung |
 | [review-called-unwatched-time-good](review-called-unwatched-time-good.md) | `review` called unwatched time good, and took a present rate for a day's |
+| [revocations-and-a-rolled-back-disk](revocations-and-a-rolled-back-disk.md) | A disk that was rolled back undid revocations for good |
 | [revocations-are-merged](revocations-are-merged.md) | An agent's copy of the revocations replaced the list |
 | [safe-drains-that-did-harm](safe-drains-that-did-harm.md) | Drains that were called safe, and did harm |
 | [slow-disks-test-was-uneven](slow-disks-test-was-uneven.md) | The test of equally slow disks made them unequal |
+| [stopped-agent-in-a-dark-rack](stopped-agent-in-a-dark-rack.md) | One stopped agent in a dark rack made every drain unknown |
+| [tests-misjudged-their-trains](tests-misjudged-their-trains.md) | Tests take their trains to be of the fleet's mean length, and a patch |
 | [the-hook-on-real-routers](the-hook-on-real-routers.md) | The drain hook had no test on real routers |
 | [unplaced-host-in-a-named-finding](unplaced-host-in-a-named-finding.md) | The locator panicked beside a host that the topology lacked |
 | [verify-at-a-low-limit](verify-at-a-low-limit.md) | `verify` takes minutes at a low limit |
 | [verify-ended-the-leader](verify-ended-the-leader.md) | One `verify` ended the leader |
 | [what-collectors-write-to-disk](what-collectors-write-to-disk.md) | What collectors write to disk, and how long the room for reports lasts |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time goes at full size, and what stands in the way |
+| [work-kept-as-patches](work-kept-as-patches.md) | Work that is kept as patches, and the run of CI that failed |
 
 ## Bugs of version 0.7.0
 
@@ -547,22 +557,22 @@ Independent tests and a reading of the code found the numbered bugs. Those with 
 | 2.4 | A dark rack never pages under BGP, or under a stalling leader | Fixed | [dark-rack-without-a-route](dark-rack-without-a-route.md) |
 | 2.5 | A link that returns far worse pages nobody | Fixed in store format 9. Eightfold growth can page too | [growth-across-a-lull](growth-across-a-lull.md) |
 | 2.6 | An old `clean` replaces a newer failed test | Fixed | [an-old-test-replaced-a-newer](an-old-test-replaced-a-newer.md) |
-| 3.1 | The leader never catches up with 4,000 real agents | Not fixed yet | [a-played-fleet-like-a-real-one](a-played-fleet-like-a-real-one.md) |
-| 3.2 | Healthy places are named and confirmed beside 8 to 14 standing faults | Not fixed yet | |
-| 3.3 | A lossy spine has a healthy link confirmed, and a lossy leaf pages nine times | Not fixed yet | |
-| 3.4 | A fault behind settled ones is never named; unchanged links page again, and a repaired one stays open | Not fixed yet | |
-| 3.5 | Two standing faults hide a heavier one, or take its flips | Not fixed yet | |
-| 3.6 | A healthy link is blamed after the leader's death, at 4,000 hosts | Not fixed yet | |
+| 3.1 | The leader never catches up with 4,000 real agents | Tried and failed. A patch names the standing faults of a played fleet in time, but misses floor faults, and has not kept up with real agents | [a-leader-for-four-thousand-agents](a-leader-for-four-thousand-agents.md) |
+| 3.2 | Healthy places are named and confirmed beside 8 to 14 standing faults | Tried, and not in the product. The patch had a wrong place in 2 of 27 runs, against 5, on seeds that were used to tune it | [a-leader-for-four-thousand-agents](a-leader-for-four-thousand-agents.md) |
+| 3.3 | A lossy spine has a healthy link confirmed, and a lossy leaf pages nine times | Tried, and not in the product. The patch cures one case of three | [a-leader-for-four-thousand-agents](a-leader-for-four-thousand-agents.md) |
+| 3.4 | A fault behind settled ones is never named; unchanged links page again, and a repaired one stays open | Tried, and not in the product. The patch names the hidden fault, but a repaired link can stay open | [a-leader-for-four-thousand-agents](a-leader-for-four-thousand-agents.md) |
+| 3.5 | Two standing faults hide a heavier one, or take its flips | Not reached. The patch does not change it | [a-leader-for-four-thousand-agents](a-leader-for-four-thousand-agents.md) |
+| 3.6 | A healthy link is blamed after the leader's death, at 4,000 hosts | Not reached. The patch has such blames too | [a-leader-for-four-thousand-agents](a-leader-for-four-thousand-agents.md) |
 | 3.7 | Healthy links are named on a starved machine | Not reached | |
 | 3.8 | A healthy parallel cable is named if a spine answers from one cable | Not reached | |
 | 3.9 | A standing null route pages again, and loss of medium packets passes for congestion | Not reached | |
 | 3.10 | 4 of 250 random runs name a healthy place | Not reached | |
-| 4.1 | A default route moves an unreachable host or rack to the border leaf | Not reached | |
-| 4.2 | An LLDP alias names the next server's port | Not reached | |
-| 4.3 | A late rack erases the map, and a dead host link or a clash of names blocks the search | Not reached | |
-| 4.4 | A load loses acknowledgements and silences, and a difference outlives its repair | Not reached | |
-| 4.5 | Leaves get wrong or changing names | Not reached | |
-| 4.6 | `import` crosses parallel cables, joins namesakes and keeps a management port | Not reached | |
+| 4.1 | A default route moves an unreachable host or rack to the border leaf | Open, and no cure was tried (`moved-to-border`) | [changed-checks-reviewed](changed-checks-reviewed.md) |
+| 4.2 | An LLDP alias names the next server's port | Open, and no cure was tried (`lldp-alias`) | [changed-checks-reviewed](changed-checks-reviewed.md) |
+| 4.3 | A late rack erases the map, and a dead host link or a clash of names blocks the search | Open, and no cure was tried (`discovery-stops`) | [changed-checks-reviewed](changed-checks-reviewed.md) |
+| 4.4 | A load loses acknowledgements and silences, and a difference outlives its repair | Open, and no cure was tried (`load-forgets`, `difference-stays`) | [changed-checks-reviewed](changed-checks-reviewed.md) |
+| 4.5 | Leaves get wrong or changing names | Open, and no cure was tried (`leaf-names`) | [changed-checks-reviewed](changed-checks-reviewed.md) |
+| 4.6 | `import` crosses parallel cables, joins namesakes and keeps a management port | Open, and no cure was tried (`wrong-import`) | [changed-checks-reviewed](changed-checks-reviewed.md) |
 | 5.1 | A busy host discards one real loss in seven | Fixed, as a unit test shows. `1000-agents` was not rerun | [a-second-answer-took-back-the-first](a-second-answer-took-back-the-first.md) |
 | 5.2 | Another program's dead IPsec peer has healthy links named | Fixed | [anothers-ipsec-peer-voided-the-host](anothers-ipsec-peer-voided-the-host.md) |
 | 5.3 | A busy shaper hides lasting loss | Fixed for queues of under 20 ms. Longer ones were not tried (`long-host-queue`) | [a-refused-probe-was-counted-twice](a-refused-probe-was-counted-twice.md) |
@@ -571,8 +581,8 @@ Independent tests and a reading of the code found the numbered bugs. Those with 
 | 6.2 | `review` calls unwatched minutes good | Fixed | [review-called-unwatched-time-good](review-called-unwatched-time-good.md) |
 | 6.3 | `review` shows a wrong rate, and lists healthy links as faint | Fixed | [review-called-unwatched-time-good](review-called-unwatched-time-good.md), [pages-bounded-by-memory](pages-bounded-by-memory.md) |
 | 6.4 | `verify` takes minutes under a low `--max-mbit` | Open. It was measured at 132 s, and no cure was built, since agents would have to thin the rotation (`verify-slow-at-low-limit`) | [verify-at-a-low-limit](verify-at-a-low-limit.md) |
-| 6.5 | The page counts untested cables as tested, and acknowledging together swallows a worsening | Not reached | |
-| 6.6 | The page hides whether a fault is confirmed, its plots have no scale, and Verify shows no early progress | Not reached | |
+| 6.5 | The page counts untested cables as tested, and acknowledging together swallows a worsening | Open, and no cure was tried (`page-overstates`) | [changed-checks-reviewed](changed-checks-reviewed.md) |
+| 6.6 | The page hides whether a fault is confirmed, its plots have no scale, and Verify shows no early progress | Open, and no cure was tried (`page-says-little`) | [changed-checks-reviewed](changed-checks-reviewed.md) |
 | A1 | A rollback of an agent's disk doubles reports | Open. One way to `rollback-large-backlog` is fixed, and `rollback-full-spool` has no exact cure | [a-disk-that-keeps-failing](a-disk-that-keeps-failing.md) |
 | A2 | A crash on a hung disk loses waiting reports | Fixed for syncs that hang. Open for a frozen file system (`agent-disk`) | [reserve-while-a-sync-hangs](reserve-while-a-sync-hangs.md) |
 | A6 | At 4,000 hosts, the default room holds an hour of reports | Measured and documented, but not fixed | [what-collectors-write-to-disk](what-collectors-write-to-disk.md) |
@@ -582,7 +592,8 @@ Independent tests and a reading of the code found the numbered bugs. Those with 
 | A23 | Late NIC counters have real losses given up | Fixed, as 5.1 | [a-second-answer-took-back-the-first](a-second-answer-took-back-the-first.md) |
 | A48 | A confirmed finding becomes a list after a failover and a sibling's drain | Open. It showed again in one run of three, and no cure was tried (`only-listed`) | [the-hook-on-real-routers](the-hook-on-real-routers.md) |
 | A61 | CI's budgets let scenarios fail | Not reached | |
-| A63 | `TestALeaderStaysWhileAllDisksAreSlow` fails by chance | Fixed. The test was wrong | [slow-disks-test-was-uneven](slow-disks-test-was-uneven.md) |
+| A62 | `standing` misses its first fault by chance | Tried. It did not show in 46 runs, and a likely cause has a patch that is not in the product (`test-trains`) | [tests-misjudged-their-trains](tests-misjudged-their-trains.md) |
+| A63 | `TestALeaderStaysWhileAllDisksAreSlow` fails by chance | Fixed. The test was wrong | [slow-disks-test-was-uneven](slow-disks-test-was-uneven.md), [changed-checks-reviewed](changed-checks-reviewed.md) |
 | A64 | No test runs the drain hook on real routers | Fixed. Three of its steps are expected to fail (`only-listed`) | [the-hook-on-real-routers](the-hook-on-real-routers.md) |
 | | Labels cost the leader its lead, and act on a terminal | Fixed | [labels-took-the-lead-away](labels-took-the-lead-away.md) |
 | | A queued test keeps its old topology | Fixed | [an-old-test-replaced-a-newer](an-old-test-replaced-a-newer.md) |

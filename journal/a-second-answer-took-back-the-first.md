@@ -1,6 +1,6 @@
 # A second answer took back the first
 
-**Found by** the developers, in runs of `1000-agents`. [That entry](a-thousand-on-one-machine.md) has the numbers: of about 3,800 traced hits,
+**Found** in runs of `1000-agents`. [That entry](a-thousand-on-one-machine.md) has the numbers: of about 3,800 traced hits,
 over 500 were given up as unsure, so `first_loss` came 50 to 500 ms late.
 
 **Cause.** A sender whose NIC counts late vouches ahead of its counters, and the receiver asks again 2 s later to learn that it is alive.

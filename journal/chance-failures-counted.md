@@ -31,3 +31,11 @@ So few runs cannot show a rate of under 5%. `bgp`, `scenarios` and `random_real`
   once had, came in none of these 46 runs of seed 1. Their tapes did show that tests took a floor fault for too faint,
   because the loop misjudged the length of their trains.
 - **`TestALeaderStaysWhileAllDisksAreSlow`** failed in 2 of 1,040 runs by itself. [The test was wrong](slow-disks-test-was-uneven.md).
+
+## Two more, in a whole run of CI
+
+One whole run passed. The `unit` stage of the next failed twice, and that run was stopped.
+
+- **`TestRunDelayFollowsNewThreads` was wrong.** It took for granted that a new thread waits for a CPU. Alone on an idle machine it failed in 1,113 of 1,500 runs.
+  In [a patch](work-kept-as-patches.md), its threads spin on one CPU. That failed in none of 1,600 runs, and still fails if new threads' files are not opened.
+- **`TestSendsThatIPsecDiscardsAreNotLoss`** met the known issue `held-up-receiver`: its receiver stood still for 58 ms. A replay was writing a very large log on the same machine at that time. Nothing was changed, so this can happen again.

@@ -58,6 +58,6 @@ On FRR routers, with four racks of two hosts and four uplinks:
 | The pairs alone, for a cable to a top switch | 0.2 ms | 5.8 ms |
 | The same for a whole top switch | 0.5 ms | 49 ms |
 
-A rack that is paused, or whose agents are stopped or have never run, now makes the drains that would move its traffic `unknown`. It may be down to its last uplink, and nothing would show that.
+A rack that is paused, or whose agents are stopped or have never run, now makes the drains that would move its traffic `unknown`. It may be down to its last uplink, and nothing would show that. Racks whose agents have never run were [exempted later](open-leads-drains-and-pages.md#what-was-done).
 A rack that has fallen silent is exempt, or one loss of power would stop all drains. In a mesh, where a cable is the only shortest path between its racks, its drain is `unsafe`.
 The new hook and `--check-drain` need a leader that knows `reserve`. A viewer can hold up other people's drains by reserving cables, but cannot cause one.
