@@ -1,10 +1,14 @@
 package prober
 
 import (
+	"errors"
 	"os"
 	"runtime"
 	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"dropsight/internal/must"
 )
@@ -20,6 +24,7 @@ func TestRunDelayFollowsNewThreads(t *testing.T) {
 		go func() {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
+			spinOnFirstCPU(t)
 			started.Done()
 			<-done
 		}()
@@ -28,5 +33,23 @@ func TestRunDelayFollowsNewThreads(t *testing.T) {
 	threads := len(must.Get(os.ReadDir("/proc/self/task")))
 	if after := r.total(); after <= before || len(r.files) < threads {
 		t.Errorf("the delay went from %v to %v, in %d files for %d threads", before, after, len(r.files), threads)
+	}
+}
+
+// spinOnFirstCPU makes the threads that call it wait for each other. On idle CPUs they might never wait at all.
+func spinOnFirstCPU(t *testing.T) {
+	var all, first unix.CPUSet
+	err := unix.SchedGetaffinity(0, &all)
+	for cpu := 0; err == nil && first.Count() == 0; cpu++ {
+		if all.IsSet(cpu) {
+			first.Set(cpu)
+		}
+	}
+	err = errors.Join(err, unix.SchedSetaffinity(0, &first))
+	for began := time.Now(); time.Since(began) < 5*time.Millisecond; {
+		continue
+	}
+	if err = errors.Join(err, unix.SchedSetaffinity(0, &all)); err != nil {
+		t.Error(err)
 	}
 }
