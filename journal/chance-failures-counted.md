@@ -37,5 +37,5 @@ So few runs cannot show a rate of under 5%. `bgp`, `scenarios` and `random_real`
 One whole run passed. The `unit` stage of the next failed twice, and that run was stopped.
 
 - **`TestRunDelayFollowsNewThreads` was wrong.** It took for granted that a new thread waits for a CPU. Alone on an idle machine it failed in 1,113 of 1,500 runs.
-  In [a patch](work-kept-as-patches.md), its threads spin on one CPU. That failed in none of 1,600 runs, and still fails if new threads' files are not opened.
+  Its threads now spin on one CPU. That failed in none of 1,600 runs, and still fails if new threads' files are not opened.
 - **`TestSendsThatIPsecDiscardsAreNotLoss`** met the known issue `held-up-receiver`: its receiver stood still for 58 ms. A replay was writing a very large log on the same machine at that time. Nothing was changed, so this can happen again.
